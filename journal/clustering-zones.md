@@ -101,5 +101,5 @@ It avoids ratios over 1.2, and under 0.8 of the nominal count. The present count
 
 A range goes to the radar that is nearest to its tracks, with a preference for a high score, few tracks
 of its own, a low speed, few hops to a root, and already following this coordinator. A working head is replaced only if another radar is better by
-the equivalent of 2.5 hops. It loses that preference while over 5% of its load takes detours, and each hop
+the equivalent of 2.5 hops. That preference falls to 1.3 hops while over 5% of its load takes detours, and each hop
 beyond 1.5 from the range counts five times.

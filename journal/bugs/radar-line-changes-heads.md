@@ -1,6 +1,6 @@
 # A long line of radars keeps changing its heads
 
-**Open** (`radar_line::head_overloaded`). **Found by** the recorded core test, on real processes and without a fault. With 36 radars in a
+**Open in part**; see [later causes](distant-zones-misjudge-their-load.md). **Found by** the recorded core test, on real processes and without a fault. With 36 radars in a
 line and the roots at one end, the heads changed in 28% to 71% of the cycles, and the load ratio reached 1.89.
 It is no regression: in 60 simulated cycles, 4 of 6 seeds fail, as with aedcfb8.
 

@@ -31,6 +31,10 @@ const NETWORK_TOLERANCE: f64 = 1.18;
 const MAX_ZONE_RATIO: f64 = 1.3;
 /// With a range above this multiple of the zone's mean head load, the new table applies at once.
 const URGENT_ZONE_RATIO: f64 = 1.5;
+/// Beyond this hop limit, the routes to new heads do not spread before the next cycle. Among up to
+/// `MAX_FEW_HEAD_COUNT` heads, no substitutes take their ranges meanwhile.
+const MAX_URGENT_HOP_LIMIT: u8 = 8;
+const MAX_FEW_HEAD_COUNT: usize = 4;
 /// The advertised load is updated when the measured load differs from it by this factor.
 const LOAD_UPDATE_RATIO: f64 = 1.3;
 /// A zone with fewer nominal loads than this is light: a heavier zone nearby may take its area.
@@ -297,13 +301,18 @@ impl Coordinator {
         let zone_mean = load / head_count as f64;
         let max_load = (NETWORK_TOLERANCE * mean_load)
             .clamp(ZONE_TOLERANCE * zone_mean, MAX_ZONE_RATIO * zone_mean);
-        let is_recut = peak_load > max_load
-            || profile.get_grid() != record.table.grid
-            || BTreeSet::from_iter(heads.iter().copied()) != record.table.get_heads().collect();
+        let keeps_heads =
+            BTreeSet::from_iter(heads.iter().copied()) == record.table.get_heads().collect();
+        let is_recut =
+            peak_load > max_load || profile.get_grid() != record.table.grid || !keeps_heads;
         if is_recut {
             record.table = RangeTable::new(profile.get_grid(), &heads, &boundaries);
             // Radars that lack a route to a new head spread its range, which already relieves the old.
-            let regular_cycle = cycle + if is_urgent || is_overloaded { 1 } else { LEAD_CYCLES };
+            let needs_routes = !(is_first || keeps_heads)
+                && record.hop_limit > MAX_URGENT_HOP_LIMIT
+                && head_count <= MAX_FEW_HEAD_COUNT;
+            let is_immediate = (is_urgent || is_overloaded) && !needs_routes;
+            let regular_cycle = cycle + if is_immediate { 1 } else { LEAD_CYCLES };
             record.effective_cycle = transfer_cycle.filter(|_| !is_first).unwrap_or(regular_cycle);
         }
         // A successor would lack the pending transfers.

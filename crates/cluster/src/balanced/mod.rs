@@ -213,11 +213,17 @@ impl BalancedPolicy {
         self.is_awaiting_list = false;
         let zone = self.published.as_ref().and_then(|record| self.view.find_zone(record.site));
         let (Some(coordinator), Some(zone)) = (&mut self.coordinator, zone) else { return };
+        // An earlier list lacks a zone that has just started. Under congestion, loads change
+        // faster than such lists follow.
+        let zone_list = match local.cycle > zone.record.start_cycle + 1 && !local.is_congested {
+            true => self.relay.take_list(local.cycle),
+            false => self.relay.get_list(local.cycle),
+        };
         let record = coordinator.revise_record(&Context {
             local,
             view: &self.view,
             zone,
-            zone_list: self.relay.get_list(local.cycle),
+            zone_list,
             nominal_load: local.estimate_nominal_load(),
             max_head_count: RangeTable::compute_capacity(network.get_max_advertisement_bytes()),
         });

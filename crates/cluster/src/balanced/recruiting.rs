@@ -10,6 +10,11 @@ use crate::region::{Candidate, RangeTable, compute_distance};
 /// How many hops nearer to a range another radar must be to replace a working head.
 const SETTLING_INCUMBENCY: f64 = 0.4;
 const SETTLED_INCUMBENCY: f64 = 2.5;
+/// For a misplaced head. An adjacent radar would miss the same reports, so it must be over a hop nearer.
+const MISPLACED_INCUMBENCY: f64 = 1.3;
+/// A running zone with at most this many heads keeps them while it settles. Each change would move
+/// half of its load, and unsettle it again.
+const MAX_STEADY_HEAD_COUNT: usize = 2;
 /// The cost of a radar in another zone, which that zone may be recruiting in the same cycle.
 const FOREIGN_COST: f64 = 3.0;
 /// The same for a detached zone, which the radars of other zones do not use at all.
@@ -24,6 +29,9 @@ pub(super) fn rate_candidates<'a>(
 ) -> Vec<(Candidate, f64)> {
     let Context { zone, view, .. } = context;
     let others = view.get_other_zones(zone.record.site);
+    let is_settling = is_settling
+        && (zone.record.table.get_head_count() > MAX_STEADY_HEAD_COUNT
+            || context.local.cycle < zone.record.start_cycle);
     let incumbency = if is_settling { SETTLING_INCUMBENCY } else { SETTLED_INCUMBENCY };
     let hop_length_m = context.local.estimate_hop_length_m();
     let get_cost = |candidate: &Candidate| {
@@ -57,7 +65,9 @@ pub(super) fn rate_candidates<'a>(
         match (is_incumbent, is_foreign || follows_other || may_leave) {
             _ if is_excluded(id) => None,
             _ if is_fallback_head => Some(-SETTLED_INCUMBENCY),
-            (true, _) if candidate.beacon.is_misplaced => Some(0.0),
+            (true, _) if candidate.beacon.is_misplaced => {
+                Some(-incumbency.min(MISPLACED_INCUMBENCY))
+            }
             (true, _) => Some(-incumbency),
             _ if is_taken => None,
             _ if follows_other && zone.record.is_detached => Some(NON_MEMBER_COST),

@@ -13,9 +13,14 @@ use super::{
 };
 use crate::{Network, codec::Payload, policy::LocalState, region::Site};
 
+/// A route of over a second delivers each list this many cycles after its own.
+const MAX_LIST_DELAY_CYCLES: u64 = 2;
+
 #[derive(Default)]
 pub(super) struct RelayState {
     list: Option<ZoneList>,
+    /// A revision has used `list`.
+    is_list_used: bool,
     /// The newest relayed record of each coordinator, with the time of its arrival.
     records: BTreeMap<NodeId, (Instant, ZoneRecord)>,
     /// The cycle of the last request for each site.
@@ -25,11 +30,20 @@ pub(super) struct RelayState {
 impl RelayState {
     pub fn set_list(&mut self, list: ZoneList) {
         self.list = Some(list).filter(|list| list.entries.len() <= MAX_REPORT_COUNT);
+        self.is_list_used = false;
     }
 
     /// An older list has outdated head counts, on which its zones would disagree.
     pub fn get_list(&self, cycle: Cycle) -> Option<&ZoneList> {
         self.list.as_ref().filter(|list| list.cycle == cycle.0)
+    }
+
+    /// Returns the list for a revision in `cycle`. Far from the sink each list misses the revision of
+    /// its own cycle, and the next one uses it.
+    pub fn take_list(&mut self, cycle: Cycle) -> Option<&ZoneList> {
+        let is_used = std::mem::replace(&mut self.is_list_used, true);
+        let max_age_cycles = if is_used { 0 } else { MAX_LIST_DELAY_CYCLES };
+        self.list.as_ref().filter(|list| list.cycle.abs_diff(cycle.0) <= max_age_cycles)
     }
 
     pub fn add_advertisement(&mut self, now: Instant, origin: NodeId, payload: &[u8]) {
@@ -77,4 +91,16 @@ pub(super) fn request_list(network: &mut dyn Network) {
 pub(super) fn forward_message(network: &mut dyn Network, coordinator: NodeId, payload: Vec<u8>) {
     let request = RelayRequest::Forward(RelayedPayload { node: coordinator.0.into(), payload });
     network.send_to_sink(encode_relay_request(request));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_that_has_missed_its_revision_serves_only_the_next_one() {
+        let mut relay = RelayState::default();
+        relay.set_list(ZoneList { cycle: 10, entries: Vec::new() });
+        assert_eq!([11, 12].map(|cycle| relay.take_list(Cycle(cycle)).is_some()), [true, false]);
+    }
 }

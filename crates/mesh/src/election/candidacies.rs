@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Interface, NodeId};
 use trackmesh_wire::messages::frame::{Candidacy, CandidacyRecord};
 
+use super::arrival_ages::ArrivalAges;
 use crate::{
     peer::Peer,
     time::{MILLISECOND, Micros, encode_age},
@@ -72,6 +73,7 @@ pub struct Election {
     candidacy_delay: Micros,
     /// Added to the age limits on a node that is far from its sink.
     age_allowance: Micros,
+    arrival_ages: ArrivalAges,
 }
 
 impl Election {
@@ -85,6 +87,7 @@ impl Election {
             listen_until: now + ELECTION_AGE + candidacy_delay,
             candidacy_delay,
             age_allowance: 0,
+            arrival_ages: ArrivalAges::default(),
         }
     }
 
@@ -127,7 +130,7 @@ impl Election {
     pub fn is_unsettled(&self, now: Micros) -> bool {
         self.candidacies
             .first()
-            .is_none_or(|known| now >= self.get_time(known, FRESH_AGE) || !known.is_settled(now))
+            .is_none_or(|known| now >= self.get_request_time(known) || !known.is_settled(now))
     }
 
     /// Returns whether to learn from `peer`, whose greatest candidacy is `candidacy`.
@@ -207,7 +210,7 @@ impl Election {
             candidacy: known.candidacy,
             age_ms: encode_age(now - known.confirmed_at),
             is_established: known.is_established,
-            is_fresh: now < self.get_time(known, FRESH_AGE),
+            is_fresh: now < self.get_request_time(known),
         };
         self.candidacies.iter().map(make_record).collect()
     }
@@ -224,6 +227,9 @@ impl Election {
         let is_own = matches!(candidacy, Candidacy::Partial { root, .. } if root == self.own_id);
         if is_own && self.own_candidacy != Some(candidacy) {
             return false;
+        }
+        if candidacy == Candidacy::Global {
+            self.arrival_ages.record_confirmation(now, confirmed_at);
         }
         match self.candidacies.binary_search_by(|known| candidacy.cmp(&known.candidacy)) {
             Ok(index) => {
@@ -280,7 +286,7 @@ impl Election {
             let ages = [FRESH_AGE, ELECTION_AGE + self.candidacy_delay, EXPIRY_AGE];
             ages.map(|age| self.get_time(known, age))
                 .into_iter()
-                .chain([known.learned_at + SETTLE_TIME])
+                .chain([known.learned_at + SETTLE_TIME, self.get_request_time(known)])
         });
         candidacy_times.chain([self.listen_until]).filter(|&time| time > now).min()
     }
@@ -298,11 +304,12 @@ impl Election {
     }
 
     fn remove_beaten_candidacies(&mut self, now: Micros) {
-        let expired_before = now - EXPIRY_AGE - self.age_allowance;
         let own_candidacy = self.own_candidacy;
-        self.candidacies.retain(|known| {
-            known.confirmed_at > expired_before || Some(known.candidacy) == own_candidacy
+        let mut candidacies = std::mem::take(&mut self.candidacies);
+        candidacies.retain(|known| {
+            now < self.get_time(known, EXPIRY_AGE) || Some(known.candidacy) == own_candidacy
         });
+        self.candidacies = candidacies;
         let fresh_candidacy = self.get_fresh_candidacy(now);
         self.candidacies.retain(|known| Some(known.candidacy) >= fresh_candidacy);
         while self.candidacies.len() > MAX_CANDIDACIES {
@@ -313,9 +320,19 @@ impl Election {
         }
     }
 
+    /// Returns when this node asks its neighbours to confirm `known`. The measured ages do not
+    /// postpone that, since they would rise with it.
+    fn get_request_time(&self, known: &KnownCandidacy) -> Micros {
+        known.confirmed_at + FRESH_AGE + self.age_allowance
+    }
+
     /// Returns the time at which `known` reaches `age`, unless it is confirmed again.
     fn get_time(&self, known: &KnownCandidacy, age: Micros) -> Micros {
-        known.confirmed_at + age + self.age_allowance
+        let measured_allowance = match known.candidacy {
+            Candidacy::Global => self.arrival_ages.compute_allowance(),
+            Candidacy::Partial { .. } => 0,
+        };
+        known.confirmed_at + age + self.age_allowance.max(measured_allowance)
     }
 }
 

@@ -71,6 +71,7 @@ define_regression_tests! {
     detour_to_jammed_head: "balance/headless_tracks",
     fallback_head_with_stale_route: "balance/headless_tracks",
     own_report_after_return: "balance/headless_tracks",
+    slow_route: "balance/headless_tracks",
     returning_head: "balance/head_overloaded",
     returning_head_one_way: "balance/head_overloaded",
     one_way_split: "balance/loads_unaccounted",
