@@ -4,7 +4,7 @@
 
 | wrong assumption | effect | fix | test |
 |---|---|---|---|
-| A jammed coordinator gets too few reports to name a successor. The only head needs none but its own | It withdrew its record, and no other head could take over. The zone lasted until its timeouts, and a new one started 8 cycles after the jam | The only head hands over, and does not doubt the fall of its load | `a_jammed_only_head_hands_its_zone_over` |
+| A jammed coordinator gets too few reports to name a successor. The only head needs none but its own | It withdrew its record, and no other head could take over. The zone lasted until its timeouts, and a new one started 8 cycles after the jam | The only head hands over, and does not doubt the fall of its load | `a_jammed_only_head_hands_its_zone_over_within_two_cycles` |
 | A radar with a load is a head of another zone | A new zone never chose the fallback head, so both were heads in its first cycle | In a network of one head, a new zone prefers it | sweeps only |
 | One missing receipt shows that the fallback head has failed | The replica combined that report, and all later ones of the cycle | It sends the report again, waits for the round trip, and never combines one for a head that has confirmed another | `a_fallback_head_that_confirms_reports`, `a_distant_fallback_head` |
 | A route has a next hop | That of a withdrawn advertisement has none, and hid the reverse path to the fallback head | Such a route is skipped | `fallback_head_with_stale_route` |

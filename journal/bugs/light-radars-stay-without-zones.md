@@ -9,6 +9,6 @@
 
 **Fix.** A head states in its summary that it is only the fallback head, and the totals leave it out. A new coordinator starts from the advertised load.
 
-**Test.** `a_line_of_light_radars_founds_zones_beside_the_fallback_head`, which restarts all heads. Of its seeds 1 to 12, 4 stayed without zones before, and none breaks `balance` now.
+**Test.** `a_line_of_light_radars_founds_zones_beside_the_fallback_head`, which restarts all heads. Of its seeds 1 to 12, 4 stayed without zones before, and none does now.
 
 **Cost.** A field in the summary, which c7adeaa skips.

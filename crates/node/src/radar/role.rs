@@ -53,6 +53,8 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 /// For this many lists a radar sends nothing that has no head. When a whole network starts at
 /// once, its raw tracks would congest the root radios and delay the first election.
 const ELECTION_LIST_COUNT: u64 = 2;
+/// A radar that joins a running network has sent the sources of its first list within this many lists.
+const JOINING_LIST_COUNT: u64 = 10;
 
 pub struct Radar {
     boot: Boot,
@@ -325,6 +327,7 @@ impl Radar {
             track_count: self.count_tracks() as usize,
             claimed_numbers: self.labels.list_claimed_numbers(),
             hears_labels: self.correlator.count_heard_tracks() > FEW_UNLABELLED_COUNT,
+            has_just_joined: self.has_found_heads && self.list_count <= JOINING_LIST_COUNT,
             source_limit: self.reporting?.get_source_limit(),
             label_version: self.labels.get_version(),
             neighbours,

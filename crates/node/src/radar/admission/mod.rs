@@ -89,6 +89,8 @@ pub struct Limits {
     pub track_count: usize,
     /// Neighbours have announced labels in the last cycle, so more are likely to follow.
     pub hears_labels: bool,
+    /// The radar has just joined a running network, which announced the labels of its targets long ago.
+    pub has_just_joined: bool,
     /// The positions of the neighbouring radars.
     pub neighbours: Vec<GeoPoint>,
 }
@@ -96,7 +98,8 @@ pub struct Limits {
 impl Limits {
     fn is_backlog_short(&self) -> bool {
         // The estimate of the root merge assumes that a channel has room.
-        self.load.backlog_cycles <= SHORT_BACKLOG_CYCLES && !(self.has_bulk && self.is_overloaded())
+        self.load.backlog_cycles <= SHORT_BACKLOG_CYCLES
+            && (self.has_just_joined || !(self.has_bulk && self.is_overloaded()))
     }
 
     /// Returns whether one radar introduces a target, and all targets precede any further source.
@@ -273,7 +276,8 @@ impl Admission {
                 limits.is_backlog_short() && since + MAX_SECONDARY_DELAY_CYCLES <= cycle;
             let is_announcing = limits.hears_labels && limits.load.backlog_cycles > 0;
             let start = since.max(self.primary_cycle - 1);
-            is_overdue || (!is_announcing && start + delay_cycles <= cycle)
+            is_overdue
+                || (!is_announcing && (limits.has_just_joined || start + delay_cycles <= cycle))
         };
         let create_candidate = |is_first_attempt: bool, number, track| {
             (is_first_attempt, compute_order_key(&neighbourhood.plane, track), number)

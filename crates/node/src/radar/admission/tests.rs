@@ -55,6 +55,7 @@ fn create_limits(backlog_cycles: u8, cycle: Cycle) -> Limits {
         label_version: cycle - 2,
         track_count: NUMBERS.len(),
         hears_labels: false,
+        has_just_joined: false,
         claimed_numbers: Vec::new(),
         neighbours: vec![neighbour; PRIMARY_SOURCE_COUNT],
     }
@@ -192,6 +193,19 @@ fn without_a_backlog_every_source_leaves_before_it_is_due() {
     }
     sent_numbers.sort_unstable();
     assert!(sent_numbers.iter().copied().eq(NUMBERS), "{} have left", sent_numbers.len());
+}
+
+#[test]
+fn a_radar_that_has_just_joined_waits_for_no_announcement() {
+    let results = [false, true].map(|has_just_joined| {
+        let create_limits = |cycle| Limits {
+            level: LoadLevel::BACKLOG,
+            has_just_joined,
+            ..create_limits(1, cycle)
+        };
+        admit_tracks(2, 2, create_limits).concat().iter().any(|it| SECONDARY_NUMBERS.contains(it))
+    });
+    assert_eq!(results, [false, true]);
 }
 
 #[test]
