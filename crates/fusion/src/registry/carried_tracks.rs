@@ -7,8 +7,8 @@ use trackmesh_types::Cycle;
 
 use super::{
     pin::EchoPeriod,
-    store::Store,
     track::{Handle, TrackData},
+    tracks::TrackManager,
 };
 use crate::{
     association::gater::{Gate, Gater},
@@ -43,13 +43,13 @@ impl CarriedTracks {
     /// radar, so it is the rival only for the claimants that it fits best.
     pub fn find_rivals(
         &self,
-        store: &Store,
+        tracks: &TrackManager,
         claimants: impl Iterator<Item = Handle>,
         cycle: Cycle,
     ) -> FxHashMap<Handle, SmallVec<[CarriedRival; 1]>> {
         let mut fits = Vec::new();
         for claimant in claimants.take_while(|_| !self.entries.is_empty()) {
-            let Some(own) = store.tracks[claimant].data.map(|it| it.predict_to(cycle)) else {
+            let Some(own) = tracks[claimant].data.map(|it| it.predict_to(cycle)) else {
                 continue;
             };
             self.gater.visit_candidates(&Gate::new(&own, 0.0), |index| {
@@ -62,7 +62,7 @@ impl CarriedTracks {
         for fits in fits.chunk_by(|a, b| a.0 == b.0) {
             let mut echoes = SmallVec::<[Handle; 2]>::new();
             for &(index, log_density, claimant) in fits {
-                if echoes.iter().all(|&echo| store.have_disjoint_radars(echo, claimant)) {
+                if echoes.iter().all(|&echo| tracks[echo].has_disjoint_radars(&tracks[claimant])) {
                     echoes.push(claimant);
                     let rival = CarriedRival { echo_period: self.entries[index].1, log_density };
                     rivals.entry(claimant).or_default().push(rival);

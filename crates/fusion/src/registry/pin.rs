@@ -2,8 +2,6 @@
 
 use trackmesh_types::{Cycle, TransponderId};
 
-use super::track::TrackState;
-
 slotmap::new_key_type! {
     pub struct TransmitterKey;
 }
@@ -26,24 +24,4 @@ pub struct Pin {
 pub struct EchoPeriod {
     pub first_cycle: Cycle,
     pub last_cycle: Cycle,
-}
-
-impl EchoPeriod {
-    /// A radar that renumbers a target lists it twice for less than this.
-    const MIN_COEXISTENCE_CYCLES: u64 = 3;
-
-    /// Returns whether the radars held `track` beside that echo, so that it is another target.
-    pub fn excludes_track(self, track: &TrackState) -> bool {
-        self.overlaps_data(track, track.data.map_or(Cycle(0), |data| data.cycle))
-    }
-
-    /// Like `excludes_track`, for the target that `track` had before its last gap.
-    pub fn excludes_resumed_track(self, track: &TrackState) -> bool {
-        self.overlaps_data(track, track.absent_since)
-    }
-
-    fn overlaps_data(self, track: &TrackState, last_cycle: Cycle) -> bool {
-        last_cycle.min(self.last_cycle)
-            >= track.known_since.max(self.first_cycle) + Self::MIN_COEXISTENCE_CYCLES
-    }
 }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, EndReason, Source, TrackId, TrackOrigin, TransponderId};
 
 use super::{
-    pin::{Pin, TransmitterKey},
+    pin::{EchoPeriod, Pin, TransmitterKey},
     store::Store,
     track::{Handle, TrackState},
     tracks::TrackManager,
@@ -100,6 +100,26 @@ impl TrackManager {
     }
 }
 
+impl EchoPeriod {
+    /// A radar that renumbers a target lists it twice for less than this.
+    const MIN_COEXISTENCE_CYCLES: u64 = 3;
+
+    /// Returns whether the radars held `track` beside that echo, so that it is another target.
+    pub fn excludes_track(self, track: &TrackState) -> bool {
+        self.overlaps_data(track, track.data.map_or(Cycle(0), |data| data.cycle))
+    }
+
+    /// Like `excludes_track`, for the target that `track` had before its last gap.
+    pub fn excludes_resumed_track(self, track: &TrackState) -> bool {
+        self.overlaps_data(track, track.absent_since)
+    }
+
+    fn overlaps_data(self, track: &TrackState, last_cycle: Cycle) -> bool {
+        last_cycle.min(self.last_cycle)
+            >= track.known_since.max(self.first_cycle) + Self::MIN_COEXISTENCE_CYCLES
+    }
+}
+
 impl Store {
     /// Exchanges the radar sources of two tracks, with their data.
     pub fn swap_radar_sources(&mut self, handles: [Handle; 2]) {
@@ -122,8 +142,7 @@ impl Store {
 
     /// Returns whether no radar has a live source in both tracks.
     pub fn have_disjoint_radars(&self, first: Handle, second: Handle) -> bool {
-        let mut sources = self.tracks[first].get_live_sources().iter();
-        sources.all(|source| self.tracks[second].find_live_source(source.radar).is_none())
+        self.tracks[first].has_disjoint_radars(&self.tracks[second])
     }
 
     /// Gives `destination` the sources of `origin`, and the newer data of the two. The tracks must

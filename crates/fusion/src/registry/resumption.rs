@@ -155,7 +155,7 @@ pub fn resume_tracks(
 /// radars held that transmitter beside the predecessor.
 fn remove_transmitter_echoes(store: &Store, matches: &mut Vec<Match>, cycle: Cycle) {
     let claimants = matches.chunk_by(|a, b| a.claimant == b.claimant).map(|it| it[0].claimant);
-    let rivals = store.carried_tracks.find_rivals(store, claimants, cycle);
+    let rivals = store.carried_tracks.find_rivals(&store.tracks, claimants, cycle);
     matches.retain(|pair| {
         let (claimant, predecessor) =
             (&store.tracks[pair.claimant], &store.tracks[pair.predecessor]);

@@ -233,6 +233,11 @@ impl TrackState {
         self.get_live_sources().iter().find(|source| source.radar == radar).copied()
     }
 
+    /// Returns whether no radar has a live source in both this track and `other`.
+    pub fn has_disjoint_radars(&self, other: &Self) -> bool {
+        self.get_live_sources().iter().all(|it| other.find_live_source(it.radar).is_none())
+    }
+
     /// Returns the earliest cycle in which it can have had its first data.
     pub fn get_earliest_cycle(&self) -> Cycle {
         if self.absent_since == Cycle(0) { self.fresh_since } else { Cycle(0) }

@@ -7,20 +7,11 @@ use std::time::Duration;
 
 use trackmesh_types::{Instant, NodeId};
 
-use super::Replica;
+use super::{Replica, link_probe_state::LinkProbe};
 use crate::{message::Body, peers::Peer};
 
 /// A probe costs a slow link as much as an entry.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-
-#[derive(Default)]
-pub(super) struct LinkProbe {
-    /// The size of the entries for which this replica has last stepped down.
-    pub byte_count: usize,
-    sent_at: Instant,
-    /// The followers that have answered the probe of `sent_at` in time.
-    responders: Vec<NodeId>,
-}
 
 impl Replica {
     /// Call it while no picture is being saved.

@@ -12,6 +12,7 @@ mod history_state;
 mod incoming;
 mod jobs;
 mod leader_confirmation;
+mod link_probe_state;
 mod link_probes;
 mod log_copy;
 mod operation;
@@ -38,7 +39,7 @@ use self::{
     confirmation_state::LeaderConfirmation,
     health::StorageHealth,
     history_state::HistoryState,
-    link_probes::LinkProbe,
+    link_probe_state::LinkProbe,
     outgoing::{Sender, SenderState},
     retention::{Retention, RetentionState},
     rollback::Rollback,

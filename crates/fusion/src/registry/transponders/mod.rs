@@ -18,7 +18,7 @@ mod picture;
 mod prediction;
 mod receiver;
 mod replies;
-mod saved_state;
+pub mod saved_state;
 mod statements;
 mod trails;
 mod transmitter;
@@ -29,7 +29,6 @@ use slotmap::SlotMap;
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, EndReason, NodeId, Picture, TransponderId, UnixTime};
 
-pub use self::saved_state::is_transponder_unmonitored;
 use self::{
     receiver::Receiver, statements::Statements, trails::Trails, transmitter::Transmitter,
     unlocated::UnlocatedBeacons,
