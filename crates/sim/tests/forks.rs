@@ -170,7 +170,9 @@ impl Tier {
 
     /// `root recover` on the station at `index`, for `member_count` members from it on.
     fn begin_epoch(&mut self, index: usize, member_count: usize) -> EpochId {
+        // As in `root resize`, only configured stations are omitted.
         let (members, omitted) = (0..STATION_COUNT)
+            .filter(|&it| it == index || !self.is_alone)
             .map(to_node_id)
             .partition(|&id| (to_node_id(index)..to_node_id(index + member_count)).contains(&id));
         let id = EpochId(u64::from(self.start_count) << 56);
