@@ -72,6 +72,12 @@ fn a_backbone_reduced_to_240_kbit_s_causes_no_picture_gap() {
 }
 
 #[test]
+#[should_panic(expected = "exactly_once/picture_gap")]
+fn a_backbone_reduced_to_170_kbit_s_causes_no_picture_gap() {
+    assert_eq!(iterate_gap_seeds_at_rate(0.17, 0..30).next(), None, "exactly_once/picture_gap");
+}
+
+#[test]
 fn a_delay_step_to_220_ms_causes_no_picture_gap() {
     let delayed = BackboneConfig { delay_ms: 220.0, ..Default::default() };
     assert_no_picture_gap(create_scenario(50, BackboneConfig::default()), delayed, 0..60);
