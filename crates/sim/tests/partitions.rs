@@ -118,6 +118,25 @@ fn a_radar_has_a_partial_picture_in_time_although_the_roots_notice_their_full_di
             { at_s = 8.81, duration_s = 1.5, action = 'partition', select = 'root_follower', count = 2 },
             { at_s = 9.55, duration_s = 6, action = 'disk_full', select = 'root_follower', count = 3 },
         ]";
+    assert_partial_label_holds(text);
+}
+
+#[test]
+#[should_panic(expected = "partial_label/")]
+fn partitions_join_in_time_after_a_long_jam() {
+    let text = "
+        duration_s = 40
+        roots = [{ position_km = [5, 5] }]
+        radars = [{ kind = 'boat', count = 6, area_km = [0, 0, 20, 15], speed_mps = [5, 10] }]
+        targets = [{ domain = 'surface', count = 60, area_km = [0, 0, 20, 15], speed_mps = [1, 15] }]
+        faults = [
+            { at_s = 12, duration_s = 28, action = 'kill', select = 'root', count = 1 },
+            { at_s = 12, duration_s = 15, action = 'jam', select = 'radar', count = 6, loss = 0.9 },
+        ]";
+    assert_partial_label_holds(text);
+}
+
+fn assert_partial_label_holds(text: &str) {
     for seed in 1..=4 {
         let scenario = Scenario { seed, ..Scenario::parse(text, Path::new("test.toml")).unwrap() };
         let directory = tempfile::tempdir().unwrap();
