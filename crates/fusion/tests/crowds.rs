@@ -240,3 +240,55 @@ fn a_radar_reports_at_most_64_tracks_of_one_cell_and_all_others() {
     // The noise spreads the spot over up to 9 cells.
     assert!((64..=9 * 64).contains(&in_spot.len()), "{} tracks", in_spot.len());
 }
+
+/// Returns a sector of two radars with `shared_count` common boats and 18 pairs of vessels that are
+/// `distance_m` apart. Each radar detects one vessel of each pair.
+fn create_sector_with_pairs(seed: u64, shared_count: u32, distance_m: f64) -> Sector {
+    let create_pair = |index: u32| {
+        let (sin, cos) = f64::from(index).sin_cos();
+        let [east_m, north_m] = [index % 6, index / 6].map(|it| 1500.0 * f64::from(it));
+        [0.0, distance_m].map(|metres| {
+            Target::new([east_m + metres * sin - 4e3, north_m + metres * cos], [0.0, 0.5])
+        })
+    };
+    let create_boat = |index: u32| {
+        let [east_m, south_m] = [index % 15, index / 15].map(|it| 900.0 * f64::from(it));
+        Target::new([east_m - 6e3, -2e3 - south_m], [3.0, 0.0])
+    };
+    let targets = (0..18).flat_map(create_pair).chain((0..shared_count).map(create_boat));
+    let mut sector = Sector::new(seed, 2, targets.collect());
+    for (index, radar) in sector.radars.iter_mut().enumerate() {
+        radar.hidden_targets.extend((index..36).step_by(2));
+    }
+    sector
+}
+
+#[test]
+fn vessels_that_stayed_two_before_an_outage_do_not_merge_after_it() {
+    for (seed, silent_count) in (0..6).zip([1, 2].into_iter().cycle()) {
+        let mut sector = create_sector_with_pairs(seed, 100, 300.0);
+        // The second vessel of each pair arrives from a distance, so the first scans do not merge them.
+        for target in sector.targets[..36].iter_mut().step_by(2) {
+            target.position_m[1] -= 600.0;
+            target.velocity_mps[1] += 10.0;
+        }
+        sector.run_cycles(60);
+        sector.targets[..36].iter_mut().for_each(|target| target.velocity_mps[1] = 0.5);
+        let expected = wait_for_pure_ids(&mut sector, 10);
+        sector.radars[..silent_count].iter_mut().for_each(|radar| radar.is_silent = true);
+        sector.run_cycles(9);
+        sector.radars.iter_mut().for_each(|radar| radar.is_silent = false);
+        for _ in 0..10 {
+            let picture = sector.run_cycle();
+            assert_targets_listed(&sector, &picture, &expected);
+        }
+    }
+}
+
+#[test]
+fn vessels_that_are_farther_apart_than_the_longest_hull_stay_two() {
+    for seed in 0..5 {
+        let mut sector = create_sector_with_pairs(seed, 30, 450.0);
+        assert_eq!(wait_for_pure_ids(&mut sector, 30).len(), 66, "seed {seed}");
+    }
+}

@@ -239,7 +239,6 @@ fn count_doubles_after_descent(descent_m: f64) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "seeds with a double after the descent")]
 fn an_aircraft_that_descends_during_an_outage_resumes_its_id() {
     assert_eq!(count_doubles_after_descent(0.0), 0);
     assert_eq!(count_doubles_after_descent(3000.0), 0, "seeds with a double after the descent");

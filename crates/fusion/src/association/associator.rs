@@ -157,8 +157,9 @@ impl<K: Copy + PartialEq> Associator<K> {
         row.list_rival_probabilities().filter_map(compute_term).sum()
     }
 
-    /// Adds the fits of `cycle` to the history of each row with current data.
-    pub fn update_histories(&mut self, cycle: Cycle) {
+    /// Adds the fits of `cycle` to the history of each row with current data. `is_interrupted` holds
+    /// for a track whose live sources have no current data.
+    pub fn update_histories(&mut self, cycle: Cycle, is_interrupted: impl Fn(K) -> bool) {
         for row in self.rows.iter_mut().filter(|row| !self.elements[row.element].is_coasting) {
             let candidates = row.options.iter().filter(|choice| !choice.is_coasting);
             let candidates = candidates.filter_map(|choice| {
@@ -169,7 +170,7 @@ impl<K: Copy + PartialEq> Associator<K> {
             let own = row.group.map(|group| &self.groups[group]).filter(|g| g.elements.len() == 1);
             let own = own.and_then(|group| group.track.as_ref());
             let own = own.map(|track| (track.key, track.fresh_since, NEUTRAL_COST));
-            row.history.add_cycle(cycle, candidates.chain(own));
+            row.history.add_cycle(cycle, candidates.chain(own), &is_interrupted);
         }
     }
 
@@ -330,14 +331,14 @@ mod tests {
         let mut history = History::default();
         for cycle in 40..=100 {
             let mut associator = Associator::new(Cycle(cycle), Shares::default());
-            let lineage = Lineage { key: (), fresh_since: Cycle(1), vacancies: SmallVec::new() };
+            let lineage = Lineage::new((), Cycle(1), &[], Cycle(cycle));
             let group = Some(associator.add_group(Some(lineage)));
             associator.add_element(create_element(1, 0.0), group, Some((create_prior(2), history)));
             if cycle == 100 {
                 associator.add_element(create_element(2, 30.0), group, None);
             }
             associator.assign_rows();
-            associator.update_histories(Cycle(cycle));
+            associator.update_histories(Cycle(cycle), |()| false);
             assert_eq!(associator.rows[0].group, group);
             history = associator.rows.swap_remove(0).history;
         }
@@ -366,8 +367,8 @@ mod tests {
             ..create_element(1, 80.0)
         };
         for element in [create_restart(1), ended] {
-            let vacancies = (1..=6).map(create_vacancy).collect();
-            let lineage = Lineage { key: (), fresh_since: element.fresh_since, vacancies };
+            let vacancies = Vec::from_iter((1..=6).map(create_vacancy));
+            let lineage = Lineage::new((), element.fresh_since, &vacancies, Cycle(100));
             let group = associator.add_group(Some(lineage));
             associator.add_element(element, Some(group), None);
         }

@@ -1,5 +1,7 @@
 //! The elements that form one target, and what the score needs of them.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 use trackmesh_types::{Cycle, Domain};
 
@@ -35,6 +37,8 @@ pub struct Lineage<K> {
     pub key: K,
     /// Since when it has had data without a gap.
     pub fresh_since: Cycle,
+    /// From its first data to the start of its last gap. Empty without a gap.
+    pub before_gap: Range<Cycle>,
     pub vacancies: SmallVec<[Vacancy; 1]>,
 }
 
@@ -42,7 +46,12 @@ impl<K> Lineage<K> {
     /// Keeps those of `vacancies` that a restart can still fill in `cycle`.
     pub fn new(key: K, fresh_since: Cycle, vacancies: &[Vacancy], cycle: Cycle) -> Self {
         let vacancies = vacancies.iter().filter(|v| v.end_cycle + MAX_BREAK_CYCLES > cycle);
-        Self { key, fresh_since, vacancies: vacancies.copied().collect() }
+        Self {
+            key,
+            fresh_since,
+            before_gap: Range::default(),
+            vacancies: vacancies.copied().collect(),
+        }
     }
 
     /// Returns whether the only radar of `element` has held this track until lately.
@@ -71,7 +80,12 @@ impl<K> Lineage<K> {
         if !element.is_whole_track {
             return 0.0;
         }
-        let cycle_count = cycle.cycles_since(self.fresh_since.max(element.fresh_since));
+        let periods = [element.known_since..element.absent_since, element.fresh_since..cycle];
+        let count_overlap = |own: &Range<Cycle>| -> u64 {
+            periods.iter().map(|it| it.end.min(own.end).cycles_since(it.start.max(own.start))).sum()
+        };
+        let cycle_count =
+            count_overlap(&self.before_gap) + count_overlap(&(self.fresh_since..cycle));
         (COEXISTENCE_CYCLE_COST * cycle_count.saturating_sub(MERGE_CYCLES) as f64)
             .min(MAX_COEXISTENCE_COST)
     }
@@ -194,7 +208,7 @@ mod tests {
 
     #[test]
     fn tracks_that_have_long_stayed_two_are_less_likely_one() {
-        let track = Lineage { key: (), fresh_since: Cycle(1), vacancies: SmallVec::new() };
+        let track = Lineage::new((), Cycle(1), &[], Cycle(100));
         let costs = [(1, true), (97, true), (1, false)].map(|(cycle, is_whole_track)| {
             let element =
                 Element { fresh_since: Cycle(cycle), is_whole_track, ..create_element(1, 0.0) };
@@ -212,7 +226,7 @@ mod tests {
             earliest_end_cycle: Cycle(97),
             is_reboot: false,
         };
-        let track = Lineage { key: (), fresh_since: Cycle(1), vacancies: [vacancy].into() };
+        let track = Lineage::new((), Cycle(1), &[vacancy], Cycle(100));
         let [restart, acquisition, overlap] = [(1, 99), (2, 99), (1, 95)].map(|(radar, cycle)| {
             let element = Element { first_cycle: Cycle(cycle), ..create_element(radar, 0.0) };
             track.compute_holding_odds(&element, Cycle(100), 4.0)

@@ -44,7 +44,13 @@ impl<K: Copy + PartialEq> History<K> {
     }
 
     /// Adds `cycle`, unless it has it. Each candidate is a track, its `fresh_since` and its cost.
-    pub fn add_cycle(&mut self, cycle: Cycle, candidates: impl Iterator<Item = (K, Cycle, f64)>) {
+    /// The evidence against a track for which `is_interrupted` holds is kept until its data resumes.
+    pub fn add_cycle(
+        &mut self,
+        cycle: Cycle,
+        candidates: impl Iterator<Item = (K, Cycle, f64)>,
+        is_interrupted: impl Fn(K) -> bool,
+    ) {
         if self.cycles.is_some_and(|(_, last)| last >= cycle) {
             return;
         }
@@ -52,11 +58,23 @@ impl<K: Copy + PartialEq> History<K> {
             let term = (NEUTRAL_COST - cost).max(-MAX_EXCESS_COST);
             (DECAY_FACTOR * score + CYCLE_WEIGHT * term) as f32
         };
+        let kept = self.list_negative_scores().filter(|&(track, _)| is_interrupted(track));
         self.scores = candidates
             .map(|(track, since, cost)| (track, accumulate(self.get_score(track, since), cost)))
+            .chain(kept)
             .collect();
         self.default_score = accumulate(self.default_score.into(), f64::INFINITY);
         self.cycles = Some((self.cycles.map_or(cycle, |(first, _)| first), cycle));
+    }
+
+    /// Returns what still holds after a gap in the data of the element: the evidence against the
+    /// tracks that it was compared with.
+    pub fn continue_after_gap(&self) -> Self {
+        Self { scores: self.list_negative_scores().collect(), ..Self::default() }
+    }
+
+    fn list_negative_scores(&self) -> impl Iterator<Item = (K, f32)> {
+        self.scores.iter().copied().filter(|&(_, score)| score < 0.0)
     }
 
     /// Returns the cycles since the last that it holds.
@@ -73,7 +91,7 @@ mod tests {
     fn a_passing_track_scores_below_one_that_has_always_fitted_or_is_new() {
         let mut history = History::default();
         for cycle in 10..30 {
-            history.add_cycle(Cycle(cycle), [('a', Cycle(0), 2.0)].into_iter());
+            history.add_cycle(Cycle(cycle), [('a', Cycle(0), 2.0)].into_iter(), |_| false);
         }
         assert!(history.get_score('a', Cycle(0)) > 4.0);
         assert!(history.get_score('b', Cycle(0)) < -9.0);

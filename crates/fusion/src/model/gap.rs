@@ -8,7 +8,7 @@ use std::f64::consts::{SQRT_2, TAU};
 
 use trackmesh_types::{Covariance, Estimate};
 
-use super::motion::COURSE_CHANGE_SIGMA_RAD;
+use super::motion::{CLIMB_GRADIENT_SIGMA, COURSE_CHANGE_SIGMA_RAD};
 use crate::estimate::{CovarianceExt, dot, split_vector, subtract, turn_clockwise};
 
 /// The mean time between the manoeuvres that change the velocity by more than its error.
@@ -22,6 +22,17 @@ const MIN_SPEED_CHANGE_MPS: f64 = 7.0;
 const REACH_SHARE: f64 = 0.45;
 /// A gradual manoeuvre ends about this time, times its change of velocity, from an instant one.
 const ARC_DURATION_S: f64 = 4.0;
+/// The probability that an aircraft climbs or descends steeply during a gap.
+const STEEP_CLIMB_SHARE: f64 = 0.2;
+
+/// Returns the density of a change of altitude of `change_m` during the gap of `predicted`.
+/// `variance` is that of the noise and of an ordinary climb.
+pub fn compute_gap_altitude_density(change_m: f64, variance: f64, predicted: &Estimate) -> f64 {
+    let travel_m = split_vector(predicted.velocity_mps).0 * predicted.observation_age_s;
+    let steep_variance = variance + (CLIMB_GRADIENT_SIGMA * travel_m).powi(2);
+    (1.0 - STEEP_CLIMB_SHARE) * compute_normal_density(change_m, variance)
+        + STEEP_CLIMB_SHARE * compute_normal_density(change_m, steep_variance)
+}
 
 /// Returns the density of the position and the velocity of `new`, if it is the target of
 /// `predicted`. That is a straight prediction, with errors that allow for no manoeuvre.

@@ -91,6 +91,16 @@ pub fn compute_hull_covariance(ship: &Estimate) -> Covariance {
     Covariance::from_axes(course, variance, variance * compute_course_variance(ship))
 }
 
+/// Returns the probability that two echoes whose estimates differ by `offset_m`, with errors of
+/// `covariance`, are no farther apart than the ends of the longest hull.
+pub fn compute_within_hull_probability(offset_m: [f64; 2], covariance: Covariance) -> f64 {
+    let (distance_m, [x, y]) = split_vector(offset_m);
+    let Covariance { xx, xy, yy } = covariance;
+    let shape_variance = 2.0 * SHAPE_VARIANCE * DISPLACEMENTS_M[CLASS_COUNT - 1].powi(2);
+    let variance = xx * x * x + 2.0 * xy * x * y + yy * y * y + shape_variance;
+    0.5 * libm::erfc((distance_m - 2.0 * DISPLACEMENT_LIMITS_M[1]) / (2.0 * variance).sqrt())
+}
+
 /// Returns the variance of the course in rad², which is 1 for a ship that hardly moves.
 fn compute_course_variance(ship: &Estimate) -> f64 {
     ship.velocity_variance / (ship.velocity_variance + dot(ship.velocity_mps, ship.velocity_mps))

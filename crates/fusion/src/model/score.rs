@@ -10,8 +10,8 @@ use trackmesh_types::{Covariance, Domain, Estimate};
 use super::{
     domain::{get_domain_index, get_model_domain},
     fuse::{REASSOCIATION_GATE, complete_domains},
-    gap::compute_gap_density,
-    hull::{LONG_HULL_SHARE, compute_hull_covariance},
+    gap::{compute_gap_altitude_density, compute_gap_density},
+    hull::{LONG_HULL_SHARE, compute_hull_covariance, compute_within_hull_probability},
     motion::{
         CLIMB_GRADIENT_SIGMA, COURSE_CHANGE_SIGMA_RAD, compute_manoeuvre_error,
         compute_manoeuvre_probability, compute_speed_change_sigma_mps,
@@ -171,8 +171,12 @@ fn compute_stated_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
     if [&a, &b].map(get_model_domain) == [Domain::Surface; 2] {
         // No hull is longer than a limit, so this term has no heavy tail.
         let without_outliers = Difference { outlier_share: 0.0, ..difference };
-        hull_density =
-            shares.long_hull * without_outliers.compute_density(compute_hull_covariance(&b), 0.0).0;
+        hull_density = shares.long_hull
+            * without_outliers.compute_density(compute_hull_covariance(&b), 0.0).0
+            * compute_within_hull_probability(
+                difference.position_m,
+                difference.position_covariance,
+            );
         density += hull_density - shares.long_hull * density;
     }
     let [long_hull_probability, outlier_probability] = [hull_density, outlier_density]
@@ -180,7 +184,7 @@ fn compute_stated_fit(a: &Measurement, b: &Measurement, shares: Shares) -> Fit {
     if older.observation_age_s > MAX_MANOEUVRE_GAP_S {
         let newer = if a.observation_age_s > b.observation_age_s { &b } else { &a };
         let altitude_factor = difference.altitude.map_or(1.0, |(square, variance)| {
-            ALTITUDE_SPAN_M * libm::exp(-0.5 * square / variance) / (TAU * variance).sqrt()
+            ALTITUDE_SPAN_M * compute_gap_altitude_density(square.sqrt(), variance, older)
         });
         density = compute_gap_density(newer, older) * altitude_factor;
     }

@@ -190,7 +190,11 @@ impl Passes<'_> {
         );
         problem.associator.assign_rows();
         if self.adds_history {
-            problem.associator.update_histories(self.cycle);
+            let is_interrupted = |handle| {
+                let track = self.store.tracks.states.get(handle);
+                track.is_some_and(|track| track.is_lost(self.cycle) && !track.has_ended)
+            };
+            problem.associator.update_histories(self.cycle, is_interrupted);
         }
         Decisions::new(self.store, problem)
     }

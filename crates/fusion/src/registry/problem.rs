@@ -199,7 +199,8 @@ impl Problem {
 
     fn add_group(&mut self, key: Handle, track: &TrackState) -> usize {
         let lineage = Lineage::new(key, track.fresh_since, &track.vacancies, self.cycle);
-        self.associator.add_group(Some(lineage))
+        let before_gap = track.known_since..track.absent_since;
+        self.associator.add_group(Some(Lineage { before_gap, ..lineage }))
     }
 
     /// The element is movable if it has a `history`.

@@ -321,6 +321,9 @@ impl TrackState {
         sources.extend_from_slice(added);
         sources.sort_unstable();
         debug_assert!(sources.windows(2).all(|pair| pair[0].radar != pair[1].radar));
+        if self.has_ended {
+            self.history = History::default();
+        }
         (self.sources, self.has_ended, self.is_superseded) = (sources[..].into(), false, false);
     }
 
@@ -382,7 +385,7 @@ impl TrackState {
             self.earlier_altitude = self.find_altitude();
             let has_gap = last_cycle.is_none_or(|last| last + MAX_LATE_CYCLES + 1 < cycle);
             if has_gap && self.is_lost(cycle - 1) {
-                (self.fresh_since, self.history) = (cycle, History::default());
+                (self.fresh_since, self.history) = (cycle, self.history.continue_after_gap());
                 (self.absent_since, self.first_data) = (last_cycle.unwrap_or_default(), None);
             } else if last_cycle == Some(self.fresh_since) {
                 self.first_data = self.data.map(TrackData::to_boundary_data);
