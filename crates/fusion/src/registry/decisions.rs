@@ -8,6 +8,7 @@ use trackmesh_types::{Cycle, Domain, Source, TrackOrigin};
 
 use super::{
     backlog::mark_conflict,
+    hints::MixingError,
     identity::assign_identities,
     possibly::{
         create_split_hint, record_duplicate_hints, record_mixing_errors, record_new_duplicates,
@@ -17,7 +18,7 @@ use super::{
     retests::RETEST_MARGIN,
     store::Store,
     survey::Survey,
-    track::{Handle, Input, KeptRow, MeasuredAltitude},
+    track::{Handle, Input, KeptRow, MeasuredAltitude, TrackData},
 };
 use crate::association::{associator::CONFIRMATION_MARGIN, choice::Choice, row::Row};
 use crate::model::domain::get_model_domain;
@@ -166,6 +167,8 @@ struct Move {
     kept_rows: Vec<KeptRow>,
     cycle: Cycle,
     altitude: Option<MeasuredAltitude>,
+    /// That of the old track, if `inputs` has data that names no source.
+    mixing_error: Option<MixingError>,
 }
 
 fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Move {
@@ -193,17 +196,22 @@ fn detach_element(store: &mut Store, origin: &Origin, destination: Handle) -> Mo
     let is_own_row = |row: &mut KeptRow| origin.sources.contains(&row.source);
     let kept_rows = Vec::from_iter(track.kept_rows.extract_if(.., is_own_row));
     let has_lost_data = !inputs.is_empty() && track.inputs.is_empty();
+    let own_data = inputs.iter().map(|input| TrackData { cycle, fused: input.measurement });
+    for data in own_data.chain(kept_rows.iter().map(|row| row.data)) {
+        track.record_departure(data);
+    }
     if inputs.is_empty() && (kept_rows.is_empty() || !is_single) {
         // A restored track has no inputs.
         inputs.extend(track.data.map(|data| Input { source: None, measurement: data.fused }));
     }
+    let mixing_error = inputs.iter().any(|it| it.source.is_none()).then_some(track.mixing_error);
     track.remove_sources(&origin.sources);
     if has_lost_data {
         track.restore_kept_row();
     }
     store.mark_changed(origin.track);
     let sources = origin.sources.clone();
-    Move { destination, sources, inputs, kept_rows, cycle, altitude }
+    Move { destination, sources, inputs, kept_rows, cycle, altitude, mixing_error }
 }
 
 fn attach_element(store: &mut Store, change: &Move) {
@@ -212,6 +220,9 @@ fn attach_element(store: &mut Store, change: &Move) {
         if track.has_ended && track.data.is_some_and(|data| data.cycle > change.cycle) {
             // The ages of a track are those of the sources that it lists.
             (track.data, track.known_since) = (None, store.open_cycle);
+        }
+        if let Some(error) = change.mixing_error.filter(|_| track.data.is_none()) {
+            track.mixing_error = error;
         }
         store.rebind_sources(change.destination, &change.sources);
     }

@@ -64,7 +64,9 @@ fn add_updates(store: &mut Store, chunks: &[Rows], cycle: Cycle) {
         for update in updates {
             if !update.is_fused {
                 singles.push(&update.input);
-            } else if has_plausible_source(radars, track, cycle) {
+            } else if has_plausible_source(radars, track, cycle)
+                && !track.is_from_departed_sources(cycle, &update.input)
+            {
                 is_changed |= track.add_input(cycle, update.input);
             }
         }
@@ -106,7 +108,9 @@ fn add_tested_input(store: &mut Store, track: Handle, cycle: Cycle, input: Input
     {
         store.tracks[track].keep_row(cycle, input, false);
         store.reopen_source(source);
-    } else if !defer_jump(store, track, cycle, &input) {
+    } else if !store.tracks[track].is_from_departed_sources(cycle, &input)
+        && !defer_jump(store, track, cycle, &input)
+    {
         store.add_input(track, cycle, input);
     }
 }

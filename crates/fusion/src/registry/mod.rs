@@ -18,6 +18,7 @@ mod constraints;
 mod corrections;
 mod current_sources;
 mod decisions;
+mod departures;
 mod detections;
 mod early;
 mod ended_state;

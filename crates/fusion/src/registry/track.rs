@@ -183,6 +183,8 @@ pub struct TrackState {
     pub inputs: SmallVec<[Input; 1]>,
     /// At most one for each source, and none that is older than its entry in `inputs`.
     pub kept_rows: Vec<KeptRow>,
+    /// The last data of the sources that have moved to other tracks, and may still use its label.
+    pub departures: Vec<TrackData>,
     /// The last cycle after that of `data` in which a source log has had one of its sources as current.
     pub observed_cycle: Cycle,
     /// The conversion of `data`, made on arrival so that closing the cycle is quick.
@@ -391,6 +393,7 @@ impl TrackState {
                 self.first_data = self.data.map(TrackData::to_boundary_data);
             }
             self.kept_rows.retain(|row| cycle <= row.data.cycle + MAX_KEPT_CYCLES);
+            self.prune_departures(cycle);
             if let Some(last_cycle) = last_cycle.filter(|_| self.sources.len() > 1) {
                 for index in 0..self.inputs.len() {
                     if self.inputs[index].source != input.source {
