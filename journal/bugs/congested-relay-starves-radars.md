@@ -9,7 +9,6 @@
 | Urgent requests fill one queue at a relay, and those from afar expire in it | A starved radar sends one request every 3 s, which lives that long and is accepted that late. A slow round trip limits the claims | `a_starved_radar_has_one_request` |
 | A reply that followed the next request counted as a loss, and made the next reply obsolete | Such replies are applied | `replies_that_follow_the_next_request` |
 | Lost requests of 100 bytes shrank the page to 800 events, so 1,500 ends took three round trips | Only the loss of a page of several frames shrinks it. A whole page replaces a continuation | `the_loss_of_short_requests` |
-| The reply to a long request waited behind the tracks, so the request was repeated | It goes ahead of them, by the new field `is_urgent`, which c7adeaa skips | None but the scenario |
 | A late end began the 5 cycles of a resumption again | Behind a saturated route it leaves 1 to 4 | `whose_end_is_delayed_by_congestion` |
 
 **Wrong guess.** That the root drops requests which are over 2 cycles old. None lived that long. See [late-rows.md](../late-rows.md#doubtful-ids-and-congested-routes) for the figures.

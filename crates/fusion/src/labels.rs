@@ -10,8 +10,8 @@ use crate::audits::AuditSchedule;
 use crate::claims::PendingClaims;
 use crate::source_log::{ListedSource, SourceLog};
 use crate::sync::{
-    Assignment, LabelClaim, LabelCursor, LabelUpdate, MAX_CHEAP_CLAIM_COUNT, PageSize,
-    REVOKED_LABEL, SensorState, SyncRequest, UploadedLabel, compute_dither, compute_label_digest,
+    Assignment, LabelClaim, LabelCursor, LabelUpdate, PageSize, REVOKED_LABEL, SensorState,
+    SyncRequest, UploadedLabel, compute_dither, compute_label_digest,
 };
 
 /// The label of an ended source is kept for this many lists, for the replies that are under way.
@@ -27,6 +27,8 @@ const MAX_LAST_STATE_COUNT: usize = 32;
 /// which leaves room for the first labelled rows of the same targets. An overloaded channel has half.
 const MAX_CLAIM_SHARE: f64 = 0.26;
 const MIN_CLAIM_COUNT: usize = 100;
+/// These take about as many bytes as the rest of a request.
+const MAX_CONGESTED_CLAIM_COUNT: usize = 30;
 
 #[derive(Debug, Default)]
 struct Entry {
@@ -429,7 +431,7 @@ impl LabelTable {
         };
         let max_claim_count = ((claim_share * self.entries.len() as f64) as usize)
             .max(MIN_CLAIM_COUNT)
-            .min(if self.is_route_congested { MAX_CHEAP_CLAIM_COUNT } else { usize::MAX })
+            .min(if self.is_route_congested { MAX_CONGESTED_CLAIM_COUNT } else { usize::MAX })
             .min(if has_next_page { 0 } else { self.page_size.get_max_claim_count() });
         let claims = self.claims.select_claims(self.next_sequence, max_claim_count);
         self.next_sequence += 1;

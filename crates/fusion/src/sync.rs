@@ -27,10 +27,6 @@ const FAST_SOURCE_COUNT: f64 = 3.0;
 /// With a lower limit, most sources that follow the three primary ones of a target are redundant.
 const MAX_SHEDDING_SOURCE_LIMIT: f64 = 6.0;
 
-/// So many events or claims of a request take about 100 bytes.
-const MAX_CHEAP_EVENT_COUNT: usize = 200;
-pub(crate) const MAX_CHEAP_CLAIM_COUNT: usize = 30;
-
 /// A position in the sequence of one radar's bindings, ordered by their last change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LabelCursor {
@@ -332,14 +328,6 @@ impl SyncRequest {
     /// States `errors` if the radar is joining the root merge of `sink_scope`.
     pub fn add_known_errors(&mut self, errors: Option<KnownErrors>, sink_scope: Scope) {
         self.known_errors = errors.filter(|_| self.scope != Some(sink_scope)).map(Box::new);
-    }
-
-    /// Returns whether the channel is saturated, and the loss of the reply costs it more than the reply.
-    pub fn is_costly_to_repeat(&self) -> bool {
-        let reporting = self.sensor.and_then(|sensor| sensor.reporting);
-        reporting.is_some_and(|state| state.level.is_saturated())
-            && (self.log_page.count_events() > MAX_CHEAP_EVENT_COUNT
-                || self.claims.len() > MAX_CHEAP_CLAIM_COUNT)
     }
 
     /// Returns whether the level of the radar lets few sources of a target report in every cycle.

@@ -72,7 +72,6 @@ impl SyncReply {
             alignment: labels.alignment.map(encode_alignment),
             range_sigma_m: labels.range_sigma_m.into(),
             known_errors: None,
-            is_urgent: false,
         };
         Self { message, totals: None }
     }
@@ -82,22 +81,15 @@ impl SyncReply {
         self
     }
 
-    pub fn with_urgency(mut self, is_urgent: bool) -> Self {
-        self.message.is_urgent = is_urgent;
-        self
-    }
-
     pub fn unpack_known_errors(&self) -> Result<KnownErrors, DecodeError> {
         self.message.known_errors.as_deref().map_or(Ok(KnownErrors::default()), decode_known_errors)
     }
 
-    /// Returns whether it goes ahead of tracks: it holds many labels, a further page waits for it, or its
-    /// loss would repeat a long request.
+    /// Returns whether it goes ahead of tracks: it holds many labels, or a further page waits for it.
     pub fn is_bulk(&self) -> bool {
         self.message.changed_labels.len() + self.message.redundant_labels.len() > BULK_LABEL_BYTES
             || self.message.is_page_receipt
             || self.message.needs_all_labels
-            || self.message.is_urgent
     }
 
     /// Returns whether it can wait for others: its radar needs no further request and few labels,

@@ -181,9 +181,6 @@ pub struct ReplyMessage {
     pub range_sigma_m: u32,
     #[prost(bool, tag = "23")]
     pub is_sample_confirmed: bool,
-    /// A gateway passes it on ahead of tracks.
-    #[prost(bool, tag = "24")]
-    pub is_urgent: bool,
     /// Absent for a radar without a known error.
     #[prost(message, optional, boxed, tag = "41")]
     pub known_errors: Option<Box<KnownErrorsMessage>>,

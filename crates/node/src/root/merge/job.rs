@@ -312,8 +312,7 @@ impl Fuser {
             tracing::debug!(%radar, upload = ?request.upload.as_ref().map(Vec::len), event_count = request.log_page.count_events(), change_count = labels.changes.len(), "sync");
             let bias = self.registry.select_bias_estimate(&mut self.solver, radar, request);
             let errors = self.registry.get_known_errors(&self.solver, radar);
-            let reply = SyncReply::new(labels, bias).with_known_errors(&errors);
-            Some((requester, reply.with_urgency(request.is_costly_to_repeat())))
+            Some((requester, SyncReply::new(labels, bias).with_known_errors(&errors)))
         };
         requests.iter().zip(updates).filter_map(create_reply).collect()
     }
