@@ -10,8 +10,6 @@ use crate::{Event, Output, Stage, message::Message};
 /// A report is worth delivering until the next cycle's report has replaced it.
 pub const REPORT_LIFETIME: Duration = Duration::from_millis(1200);
 const MESSAGE_LIFETIME: Duration = Duration::from_millis(1500);
-/// Of the request of a radar whose last ones have expired in the queue of a relay.
-pub const STARVED_REQUEST_LIFETIME: Duration = Duration::from_secs(3);
 
 pub struct Context<'a> {
     pub id: NodeId,

@@ -124,3 +124,16 @@ fn a_radar_that_matches_few_announced_tracks_claims_none() {
     });
     assert_eq!(counts, [54, 0]);
 }
+
+#[test]
+fn a_congested_route_limits_the_claims_of_a_request() {
+    let claim_counts = [false, true].map(|is_route_congested| {
+        let mut network = create_network();
+        let claims = find_claims(&mut network, |_| 10.0);
+        let labels = &mut network.radars[CLAIMANT].labels;
+        labels.add_claims(claims);
+        labels.is_route_congested = is_route_congested;
+        labels.create_request(network.cycle, 0, None, Scope::Global).claims.len()
+    });
+    assert_eq!(claim_counts, [60, 30]);
+}

@@ -8,7 +8,7 @@ pub mod ends;
 pub mod feed;
 pub mod known_errors;
 pub mod rate_control;
-pub mod request_pacing;
 pub mod restarts;
 pub mod role;
+pub mod round_trips;
 pub mod transponders;

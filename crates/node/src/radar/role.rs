@@ -19,7 +19,7 @@ use trackmesh_wire::messages::source_log::encode_log_page;
 use crate::{
     Stage,
     clustering::{Clustering, list_radar_positions},
-    context::{Context, STARVED_REQUEST_LIFETIME},
+    context::Context,
     message::{Message, SyncReply},
     radar::{
         admission::{Admission, Limits, Outcome, remove_spare_sources, take_secondary_births},
@@ -30,8 +30,8 @@ use crate::{
         feed::{CycleList, Feed},
         known_errors::KnownErrorStore,
         rate_control::{Channel, RateControl, estimate_airtime_ms},
-        request_pacing::RequestPacer,
         restarts::RestartFinder,
+        round_trips::RoundTripMeter,
     },
 };
 
@@ -80,7 +80,7 @@ pub struct Radar {
     reply_deadline: Instant,
     /// An urgent request was left out because the reply to the last one was under way.
     has_skipped_request: bool,
-    pacer: RequestPacer,
+    round_trips: RoundTripMeter,
     admission: Admission,
     pub correlator: Correlator,
     clutter_filter: ClutterFilter,
@@ -128,7 +128,7 @@ impl Radar {
             warmup_deadline: Instant(0),
             reply_deadline: Instant(0),
             has_skipped_request: false,
-            pacer: RequestPacer::default(),
+            round_trips: RoundTripMeter::default(),
             admission: Admission::default(),
             correlator: Correlator::default(),
             clutter_filter: ClutterFilter::default(),
@@ -599,16 +599,9 @@ impl Radar {
     fn send_request(&mut self, context: &mut Context, is_for_open_picture: bool) {
         let sink = context.mesh.get_sink().filter(|_| context.is_due(self.warmup_deadline));
         let Some(sink) = sink else { return };
-        let is_overloaded =
-            self.rate_control.get_level().is_overloaded() && context.mesh.is_channel_shared();
-        let is_starved = is_overloaded && self.pacer.is_starved(sink.scope);
-        if is_starved
-            && self.pacer.is_request_pending(context.now.monotonic)
-            && !self.ends.has_bulk_ends
-        {
-            return;
-        }
-        self.labels.is_route_congested = is_overloaded && self.pacer.is_route_slow();
+        self.labels.is_route_congested = self.rate_control.get_level().is_overloaded()
+            && context.mesh.is_channel_shared()
+            && self.round_trips.is_route_slow();
         let network_time = context.mesh.get_network_time(context.now);
         let cycle = network_time.to_cycle();
         let feed_fault = self.get_feed_fault(context.now);
@@ -682,19 +675,17 @@ impl Radar {
         } else {
             Priority::Background
         };
-        self.pacer.record_request(sink.scope, request.sequence, context.now.monotonic);
-        let (now, bytes) = (context.now, Message::SyncRequest(Box::new(request)).encode());
-        if is_starved {
-            let lifetime = STARVED_REQUEST_LIFETIME;
-            context.mesh.send(now, Destination::Sink, Priority::Control, lifetime, bytes);
-        } else {
-            context.send_payload(Destination::Sink, priority, bytes);
-        }
+        self.round_trips.record_request(request.sequence, context.now.monotonic);
+        context.send_payload(
+            Destination::Sink,
+            priority,
+            Message::SyncRequest(Box::new(request)).encode(),
+        );
     }
 
     pub fn handle_sync_reply(&mut self, context: &mut Context, reply: SyncReply) {
         let Ok(labels) = reply.unpack_labels() else { return };
-        self.pacer.record_reply(labels.sequence, context.now.monotonic);
+        self.round_trips.record_reply(labels.sequence, context.now.monotonic);
         self.clutter_filter.is_uncorroborated = labels.is_uncorroborated;
         self.clutter_filter.is_sample_confirmed = labels.is_sample_confirmed;
         if let Some(alignment) = labels.alignment.filter(|_| self.declared_alignment.is_none()) {

@@ -37,11 +37,7 @@ pub use self::{
     replay::{RecordedTask, Replay, ReplayOutput},
     work::{Work, WorkUnit},
 };
-use crate::{
-    arrivals::ArrivalTimes,
-    context::{Context, STARVED_REQUEST_LIFETIME},
-    message::HeadSummary,
-};
+use crate::{arrivals::ArrivalTimes, context::Context, message::HeadSummary};
 
 /// The share of a cycle's tracks whose arrival time the deadlines follow.
 const ARRIVAL_SHARE: f64 = 0.98;
@@ -292,9 +288,7 @@ impl Merge {
         requester: Requester,
         request: SyncRequest,
     ) {
-        // The statements of a source log stay true, however late they are.
-        let first_cycle = context.get_cycle() - STARVED_REQUEST_LIFETIME.as_secs();
-        if (first_cycle..=*context.get_valid_cycles().end()).contains(&request.cycle) {
+        if context.get_valid_cycles().contains(&request.cycle) {
             let request = Box::new(request);
             self.queue.push_task(context.now.monotonic, Task::Sync { requester, request });
         }
