@@ -59,11 +59,43 @@ been in two requests. The rows also made fresh tracks that no load accounted for
 On real processes, the tester's script changed 6 IDs at b0aae58e, all by an untrue end. With the rows alone, three seeds changed 8, 6 and 2, none by an end. With the longer
 wait too, before it was limited to rows that are 2 cycles late, they changed 0, 2 and 4. Each such pair is a second ID for one or two pictures, which is then merged.
 
+## Doubtful IDs, and congested routes
+
+The causes and the fixes are in [one file for the IDs](bugs/overload-issues-doubtful-ids.md) and [one for the exchange](bugs/congested-relay-starves-radars.md). All runs are simulated,
+without warm-up or excused time. The host was saturated, so each variant had few seeds, and only large steps mean anything.
+
+| which new track waits for its ID | doubles in 8 seeds: `channel_surge` | `saturated_corridor` | verdict |
+|---|---|---|---|
+| none | 268 | 37 | |
+| any with a rival within 4 nats, or blocked | 15 | 18 in 12 | Hid 250 of the corridor's 1,400 ships for 10 cycles |
+| only with few neighbours, and no blocked one | 130 | 19 | |
+| a likely rival, or one blocked source | 25 | 2 | |
+| that, until newer data, without a limit in cycles | not run | not run | A track without an ID gets few rows. `overload` lacked 50 to 190 targets after 57 cycles |
+| that, outside a crowd and for 9 cycles, also in any backlog | 23 | not run | A slow root formed its picture too late |
+| **that, only on an overloaded channel** | 75 in 16, against 459 | 7 in 16, against 39 | |
+
+| the exchange; `overload` with its surge from 16 to 38 s, one seed | ghosts | `saturated_channel`, 16 seeds: too old; doubles |
+|---|---|---|
+| before | 23,826 | 72,245; 6 |
+| late replies, and long pages | 21,651 | 62,723; 14 |
+| that, and a lifetime of 3 s for all urgent requests | stopped, since it starved more radars | |
+| or replies to long requests ahead of the tracks | 40,303 | 101,951; 13 |
+| or one request in 3 s after two losses, with that lifetime | only with the last and the next: 7,919 and 10,599 | 73,898; 24 |
+| **or 30 claims while the round trip exceeds 0.9 s** | 4,380 | 45,034; 4 |
+
+The rejected variants are in the commit "Pace the requests of starved radars". The last three figures of `saturated_channel` lack the changes of the second row.
+
+**Cost.** In `channel_surge`, 49% more tracks are too old, and 3% more targets are missing. In `saturated_channel`, 15% more sources are unlisted.
+
+**Requests of an outage counted as carrying their restarts.** After 6 s without a reply, the radar stated that no row was to come, and 19 IDs ended. The counts now start again after
+three unanswered requests, and for another scope: 4 IDs. I first suspected the labels of a partition, and a wait for those changed nothing.
+
 ## Still open
 
-- Those second IDs. In each, one radar restarts its track while the rows of the other radar are late. They were not traced further.
-- The three traced changes at 0.04 Mbit/s had a second break soon after the first, so that no row of the source between them was left to send.
-- `overload` at b0aae58e (110 cycles, one seed) and 12 seeds of `channel_surge` had no ghost and no untrue end outside their excused time, and `csma` was not run. Requests that are over 2 cycles old
-  are still dropped. That is the suspect for the 1 and 3 ghosts in 2 of 12 runs of `up scale` on overloaded hosts, where pictures came seconds late. They were not traced.
-- That run had 4 moved IDs. In each, a new source joined the track of a target that passed within 200 m, while its radar's own source of that target was still withheld or redundant. Only the
-  radar knows that rival, so a fix needs it in the report. It was not tried.
+- A second ID for one or two pictures, where one radar restarts its track while the rows of the other are late.
+- A second break soon after the first, so that no row of the source between them is left to send.
+- In `overload`, one chain of relays carries the corridor and most of the surge, at its share of one channel. Some radars still complete no exchange for many seconds, so their ends are
+  late and their tracks are ghosts. Two tracks that are both stale do not merge.
+- Moved IDs. A new source joins the track of a passing target while its radar's own source of that target is withheld or redundant. Only the radar knows that rival. Nor does the test of
+  a new responsible source find a neighbour within about 150 m.
+- One wrong age in six runs of `overload`: a split track showed data of one cycle, and then of an earlier one. Fused rows still have no label version.

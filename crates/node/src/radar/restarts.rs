@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use trackmesh_fusion::{Combiner, LabelTable, RESTART_WINDOW_CYCLES, Restarts};
-use trackmesh_types::{Cycle, LocalTrack, RadarReport, ReportedTrack, TrackKey, TrackNumber};
+use trackmesh_types::{
+    Cycle, LocalTrack, RadarReport, ReportedTrack, Scope, TrackKey, TrackNumber,
+};
 
 /// The rows of one request, which then still fits in a frame.
 const MAX_ROW_COUNT: usize = 24;
@@ -25,6 +27,9 @@ pub struct RestartFinder {
     request_counts: BTreeMap<TrackNumber, u32>,
     /// Their rows in the last report.
     report: Option<RadarReport>,
+    /// The requests with rows since the last reply, and the scope of the last request.
+    unanswered_count: u32,
+    scope: Option<Scope>,
 }
 
 impl RestartFinder {
@@ -64,6 +69,24 @@ impl RestartFinder {
         });
     }
 
+    /// Call it before each request to `scope`. Another root merge has none of the rows.
+    pub fn set_scope(&mut self, scope: Scope) {
+        if self.scope.replace(scope) != Some(scope) {
+            self.reset_counts();
+        }
+    }
+
+    /// Call it for each reply. The requests of an outage have delivered no row.
+    pub fn record_reply(&mut self) {
+        if std::mem::take(&mut self.unanswered_count) > MIN_REQUEST_COUNT {
+            self.reset_counts();
+        }
+    }
+
+    fn reset_counts(&mut self) {
+        self.request_counts.values_mut().for_each(|count| *count = 0);
+    }
+
     pub fn has_restarts(&self) -> bool {
         !self.request_counts.is_empty()
     }
@@ -83,6 +106,7 @@ impl RestartFinder {
         for number in tracks.iter().filter_map(|track| track.key.get_number()) {
             self.request_counts.entry(number).and_modify(|count| *count += 1);
         }
+        self.unanswered_count += 1;
         let mut combiner = Combiner::default();
         combiner.add_report(&mut report);
         Some(Restarts { report: combiner.flush(cycle)?, has_more })
@@ -147,6 +171,21 @@ mod tests {
         let requests = list_requests(&[create_track(2, 60.0), create_track(3, 900.0)]);
         assert!(requests[..6].iter().all(|request| request.0.is_empty()));
         assert_eq!(requests[6..8], [(vec![2], false), (vec![2], false)]);
+    }
+
+    #[test]
+    fn the_requests_of_an_outage_or_to_another_scope_carry_no_row() {
+        let mut finder = RestartFinder::default();
+        finder.set_scope(Scope::Global);
+        let counts = [2, 3].map(|unanswered_count| {
+            (finder.request_counts, finder.unanswered_count) = ([(7, 2)].into(), unanswered_count);
+            finder.record_reply();
+            finder.request_counts[&7]
+        });
+        assert_eq!(counts, [2, 0]);
+        finder.request_counts.insert(7, 2);
+        finder.set_scope(Scope::Partial { root: NodeId(1), since: Cycle(1) });
+        assert_eq!(finder.request_counts[&7], 0);
     }
 
     #[test]

@@ -650,6 +650,7 @@ impl Radar {
         self.correlator.add_claims(&mut self.labels);
         let mut request = self.labels.create_request(cycle, self.boot, sensor, sink.scope);
         request.declared_alignment = self.declared_alignment;
+        self.restarts.set_scope(sink.scope);
         if !request.has_next_page {
             request.restarts = self.restarts.create_restarts(&self.labels);
         }
@@ -685,6 +686,7 @@ impl Radar {
 
     pub fn handle_sync_reply(&mut self, context: &mut Context, reply: SyncReply) {
         let Ok(labels) = reply.unpack_labels() else { return };
+        self.restarts.record_reply();
         self.round_trips.record_reply(labels.sequence, context.now.monotonic);
         self.clutter_filter.is_uncorroborated = labels.is_uncorroborated;
         self.clutter_filter.is_sample_confirmed = labels.is_sample_confirmed;
