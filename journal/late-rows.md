@@ -83,7 +83,7 @@ without warm-up or excused time. The host was saturated, so each variant had few
 | or one request in 3 s after two losses, with that lifetime | only with the last and the next: 7,919 and 10,599 | 73,898; 24 |
 | **or 30 claims while the round trip exceeds 0.9 s** | 4,380 | 45,034; 4 |
 
-The rejected variants are in the commit "Pace the requests of starved radars". The last three figures of `saturated_channel` lack the changes of the second row.
+The urgent replies and the backoff are in the commit "Pace the requests of starved radars". The last three figures of `saturated_channel` lack the changes of the second row.
 
 **Cost.** In `channel_surge`, 49% more tracks are too old, and 3% more targets are missing. In `saturated_channel`, 15% more sources are unlisted.
 
@@ -98,4 +98,4 @@ three unanswered requests, and for another scope: 4 IDs. I first suspected the l
   late and their tracks are ghosts. Two tracks that are both stale do not merge.
 - Moved IDs. A new source joins the track of a passing target while its radar's own source of that target is withheld or redundant. Only the radar knows that rival. Nor does the test of
   a new responsible source find a neighbour within about 150 m.
-- One wrong age in six runs of `overload`: a split track showed data of one cycle, and then of an earlier one. Fused rows still have no label version.
+- One wrong age in seven runs of `overload`: a split track showed data of one cycle, and then of an earlier one. Fused rows still have no label version.
