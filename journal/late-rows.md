@@ -81,9 +81,13 @@ without warm-up or excused time. The host was saturated, so each variant had few
 | that, and a lifetime of 3 s for all urgent requests | stopped, since it starved more radars | |
 | or replies to long requests ahead of the tracks | 40,303 | 101,951; 13 |
 | or one request in 3 s after two losses, with that lifetime | only with the last and the next: 7,919 and 10,599 | 73,898; 24 |
-| **or 30 claims while the round trip exceeds 0.9 s** | 4,380 | 45,034; 4 |
+| **or 30 claims while the round trip exceeds 0.9 s** | 4,380, and 25,376 with the final code | 45,034; 4 |
 
 The urgent replies and the backoff are in the commit "Pace the requests of starved radars". The last three figures of `saturated_channel` lack the changes of the second row.
+
+**No gain is shown for `overload` at full size.** The final code had 25,376 ghosts and 330 doubles, against 23,826 and 232, and 1 changed ID against 10. The spread between two runs is as
+large as any effect. Both runs with the backoff had few ghosts, so it deserves more seeds. `shared-narrowband`, from cycle 20 to 55 and still with the backoff, had no double and no
+unlisted source, against 1 and 5,019.
 
 **Cost.** In `channel_surge`, 49% more tracks are too old, and 3% more targets are missing. In `saturated_channel`, 15% more sources are unlisted.
 
