@@ -138,3 +138,24 @@ The rules for `observation_age_s`, hints, transmitter IDs and renumbered cycles 
 | The test of restarts whose rows arrive only in requests | Its case of 12 cycles is [an expected failure](bugs/clutter-postpones-ends.md). Nobody else has checked that |
 
 The early flush of a head applies only from 4 hops on. That condition was added after its first version failed tests near the sink, and no measurement supports the number.
+
+## Replaced scripts of the independent tests
+
+Nine scripts of the independent tests of c7adeaa demanded more than was required, or something else. Their replacements are in [`tools/regressions`](../tools/regressions/README.md). Their author wrote none of the fixes. No other reader has checked them.
+
+| old script | its demand | replacement, and what it asserts | c7adeaa | with the fixes |
+|---|---|---|---|---|
+| `known_retired_epoch_loses_changes` | The mark survives `root retire`, and no cycle has two global pictures | `retire_lists_lost_changes`: both epochs state `epoch_conflict`, and the command lists the lost mark but no common one. The kept epoch has its own marks | Lists nothing | Passes |
+| `journal_3_retired_epoch_loses_changes` | The mark survives | `retire_of_first_epoch_lists_lost_changes`: the same for the other epoch | Lists nothing | Passes |
+| `known_single_replica_trusts_old_disk` | The cycles survive, or the history is incomplete | `single_replica_reports_old_disk`: the history is incomplete, and the stated range has the cycle of the lost mark. The present disk raises no alarm | Reports nothing | Passes |
+| `known_15_mark_limit_evicts_confirmed_mark` | 200 for the 1,001st mark | `mark_limit_refuses_new_mark`: 409, and all 1,000 marks remain | 200, and one mark is gone | Passes |
+| `known_06_cut_off_root_admits_revoked_user` | A cut-off root enforces a revocation that it never heard | `isolated_root_expires_sessions`: a session gets 200 there before its expiry and 401 after it, while a newer one gets 200 | 200 after the expiry | Passes |
+| `known_04_restore_undoes_revocation` | Working token files after a recovery, and 401 for the revoked user | `recovery_suspends_users`: the commands list the users, the roots save, and passwords and tokens get 503 on each root. After a repeated revocation and `user confirm`, only the other user gets 200 | The revoked user gets 200 | Passes |
+| `journal_4_restore_reinstates_user` | Working token files after a restore | `restore_of_single_root_suspends_users`: the same with one root | The same | Passes |
+| `journal_5_restore_loses_undistributed_revocation` | Working token files, and the radar stays locked out | `undistributed_revocation_is_reported`: `units revoke` exits 1, and `root restore` lists the radar | Exits 0 | Passes |
+| The same | | `restore_suspends_radars`: the radar is not admitted without a confirmation | Admitted | **Fails** alike |
+| `crew_mark_lands_on_other_vessel` | The mark on the skiff | `crew_mark_stays_off_other_vessel`: a saved mark is on the skiff, and any other is on no live track | Saved on the ship | Passes, saved on the skiff |
+
+The requirement was that every credential which a restore reinstates works again only after a confirmation. Only users meet it: [radars are not suspended](restored-credentials.md#radars). So the case of the radar has two scripts, and the second is an expected failure.
+
+The replacements have no option that omits the trigger. A precondition that does not hold gives no verdict, so each failure on c7adeaa is that of an assertion.
