@@ -167,3 +167,17 @@ time it needs 5 nats to join an established track. A withheld source that fits p
 The root cuts the plane into up to 32 regions with equally many such tracks, and associates them in
 parallel. Tracks at a cut follow in a second pass with other cuts, and the rest in a third. Queued reports and
 requests use all cores too. Beyond 16,000, suspects take turns.
+
+## Open: merges on one scan, and doubles of formations
+
+In seed 8800004 two published tracks, 2 cycles old, merge at a score of 1.8 and a cost of 10.5. Requiring 5 nats for 4 cycles of
+a track with an ID that fits poorly did not prevent that, nor a merge of clutter that jumps towards a ship. Why not is untraced, and the rule is not in the code.
+
+Of seeds 802 to 837 of `air-raid`, 4 had doubles and 1 a missing target:
+
+| seeds | what the tracks show |
+|---|---|
+| 812 | New sources of trackers that lag by 3 s are 70 m/s off in a turn, and agree with each other. A new source has no observed acceleration that would widen it. Their track then cannot merge, since it shares a radar with the right one. |
+| 836 | The tracks of two such radars are 45 m/s off, and rebooted radars form second ones. |
+| 815, 825 | Only radars without altitude hold a formation, and sources of two neighbours are exchanged. |
+| 831 | A drone of a swarm keeps a single source apart for 5 cycles. |
