@@ -6,8 +6,12 @@
 
 **Cause.** `silent` stands for both causes, and the picture did not say which.
 
-**Fix.** The root state names the absent receiver of a silent transmitter that no node in contact has reported. Such a track begins no episode.
+**Reverted fix.** In e3e35677 the root state named the absent receiver of a silent transmitter, and such a track began no episode. The independent test of the sensor fixes then found three missed alarms:
 
-**Test.** `a_silent_transponder_is_unmonitored_only_while_all_its_receivers_are_out_of_contact`, `a_ship_whose_receivers_are_cut_off_does_not_go_dark`.
+- Two receivers were cut off and the other one returned. Other receivers were searched only when the first was lost.
+- A second receiver had restarted, and so the root no longer knew that it had heard the ship. A new leader has the same gap.
+- The only receiver was out of contact for 9 s in each 30 s. Each gap restarted the duration.
 
-**Cost.** A ship that does go dark raises its alarm only once a receiver has been back for the duration. A receiver that fails within a minute before a failover is not named, and one that heard the ship only long ago counts.
+A missed alarm is worse than a false one. A fix must save all receivers of a transmitter across restarts, and pause the duration during a gap.
+
+**Test.** `a_ship_whose_receivers_are_cut_off`, an expected failure.

@@ -43,7 +43,6 @@ pub use registry::{
     Backlog, MERGE_SOURCE_COUNT, MIN_PARALLEL_REQUEST_COUNT, PRIMARY_SOURCE_COUNT, Progress,
     RESTART_WINDOW_CYCLES, Registry, WorkLimits, find_birth_cycle, find_synced_cycle,
     frame_errors::FrameErrors, get_primary_count, has_new_sources, is_bulk,
-    is_transponder_unmonitored,
 };
 pub use source_log::ListedSource;
 pub use sync::{

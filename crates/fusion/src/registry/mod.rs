@@ -86,7 +86,6 @@ pub use self::{
     saved_state::{find_birth_cycle, find_synced_cycle},
     store::WorkLimits,
     tracks::Progress,
-    transponders::saved_state::is_transponder_unmonitored,
 };
 use self::{
     early::EarlyPasses,

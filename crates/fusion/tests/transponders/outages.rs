@@ -334,25 +334,6 @@ fn the_only_fix_of_a_moored_ship_or_a_beacon_is_soon_repeated_after_a_lost_repor
 }
 
 #[test]
-fn a_silent_transponder_is_unmonitored_only_while_all_its_receivers_are_out_of_contact() {
-    for (cut_count, expected) in [(0, false), (1, false), (2, true)] {
-        let mut harbour = Harbour::create_with_ship(1);
-        harbour.receivers.push(Some(create_outbox()));
-        let (id, ..) = harbour.run_single_track(25);
-        harbour.transmitters[0].is_on = false;
-        let mut cut = Vec::from_iter(harbour.receivers[..cut_count].iter_mut().map(Option::take));
-        assert_eq!(harbour.run_single_track(80).1, Silent);
-        assert_eq!(trackmesh_fusion::is_transponder_unmonitored(&harbour.picture, id), expected);
-        harbour.restart_root_merge();
-        harbour.run_cycles(20);
-        assert_eq!(trackmesh_fusion::is_transponder_unmonitored(&harbour.picture, id), expected);
-        harbour.receivers[..cut_count].swap_with_slice(&mut cut);
-        harbour.run_cycles(5);
-        assert!(!trackmesh_fusion::is_transponder_unmonitored(&harbour.picture, id));
-    }
-}
-
-#[test]
 fn restarted_radars_give_a_ship_with_ais_no_id_of_its_neighbour() {
     let cases =
         SEEDS.flat_map(|seed| [(seed, true, false), (seed, true, true), (seed, false, false)]);

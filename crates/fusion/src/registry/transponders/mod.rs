@@ -18,7 +18,7 @@ mod picture;
 mod prediction;
 mod receiver;
 mod replies;
-pub mod saved_state;
+mod saved_state;
 mod statements;
 mod trails;
 mod transmitter;
@@ -98,7 +98,6 @@ impl Transponders {
             transmitter.listening_cycle =
                 transmitter.listening_cycle.max(self.listening_cycle - backlog_cycles);
         }
-        self.find_unmonitored_transmitters();
         self.follow_tracks(store);
         self.bind_new_tracks(store, survey);
         self.publish_and_expire_tracks(store);

@@ -2,7 +2,7 @@
 
 use trackmesh_types::{Cycle, NodeId, ReportedFix, TrackId, TransponderId, TransponderReply};
 
-use super::{Transponders, receiver::Receiver, transmitter::Transmitter};
+use super::{Transponders, transmitter::Transmitter};
 use crate::{
     registry::{pin::TransmitterKey, store::Store},
     transponder::compute_description_digest,
@@ -124,26 +124,6 @@ impl Transponders {
         let label = (tracked.next().is_none() && !transmitter.disagrees()).then_some(track_id);
         // Beside a wild position the label stays, but the node may hold only that position.
         (keys.len() == 1 || label.is_none()).then_some(label)
-    }
-
-    /// Updates `Transmitter::is_unmonitored`. A node in contact that has reported a silent transmitter
-    /// becomes its receiver, since it would hear it again.
-    pub(super) fn find_unmonitored_transmitters(&mut self) {
-        let is_in_contact = |receiver: &Receiver| receiver.is_in_contact(self.listening_cycle);
-        for transmitter in self.transmitters.values_mut() {
-            let is_absent = |node| !self.receivers.get(&node).is_some_and(is_in_contact);
-            let mut is_unmonitored =
-                transmitter.is_silent() && transmitter.receiver.is_some_and(is_absent);
-            if is_unmonitored && !transmitter.is_unmonitored {
-                let others = self.receivers.iter().filter(|(_, receiver)| {
-                    is_in_contact(receiver) && receiver.labels.contains_key(&transmitter.id)
-                });
-                let other = others.map(|(&node, _)| node).min();
-                (transmitter.receiver, is_unmonitored) =
-                    (other.or(transmitter.receiver), other.is_none());
-            }
-            transmitter.is_unmonitored = is_unmonitored;
-        }
     }
 
     /// Returns whether the fix of the transmitter is late, or its receiver is out of contact.

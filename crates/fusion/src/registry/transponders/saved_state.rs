@@ -1,9 +1,9 @@
 //! What the next root merge needs to know of the identities in a picture, and how it restores them.
 
 use trackmesh_types::{
-    Cycle, DatedDescription, Description, Domain, Fix, NodeId, Picture, SavedStatements,
-    SavedTransponder, Scope, StateRecord, StateTableId, StatementPeriod, Table, Track, TrackId,
-    Transponder, TransponderId, TransponderStatus, UnixTime,
+    Cycle, DatedDescription, Description, Domain, Fix, Picture, SavedStatements, SavedTransponder,
+    Scope, StateRecord, StateTableId, StatementPeriod, Table, Track, TrackId, Transponder,
+    TransponderId, TransponderStatus, UnixTime,
 };
 
 use super::{
@@ -31,8 +31,6 @@ const MAX_UNSAVED_FIX_AGE_S: f64 = 3.0;
 const LACKS_OWN_ID: i64 = 1;
 const HAS_DRIFTED: i64 = 2;
 const IS_BOUND_BY_HAND: i64 = 4;
-/// The further bits are 1 plus the ID of the receiver of an unmonitored transmitter, or 0.
-const ABSENT_RECEIVER_SHIFT: u32 = 8;
 /// A balance is saved in these steps, so that it rarely changes.
 const BALANCE_STEP_S: f64 = 20.0;
 
@@ -71,11 +69,9 @@ impl ShownTransmitter {
 
 fn encode_state(transmitter: &Transmitter, store: &Store) -> Vec<i64> {
     let has_drifted = transmitter.disagrees() && !transmitter.has_jumped;
-    let absent_receiver = transmitter.receiver.filter(|_| transmitter.is_unmonitored);
     let bits = LACKS_OWN_ID * i64::from(!transmitter.owns_id)
         + HAS_DRIFTED * i64::from(has_drifted)
-        + IS_BOUND_BY_HAND * i64::from(transmitter.is_bound_by_hand)
-        + (absent_receiver.map_or(0, |node| i64::from(node.0) + 1) << ABSENT_RECEIVER_SHIFT);
+        + IS_BOUND_BY_HAND * i64::from(transmitter.is_bound_by_hand);
     let candidates = transmitter.evidence.candidates.iter().filter(|pairing| {
         pairing.is_plausible() && (transmitter.is_position_shown || pairing.is_neighbour)
     });
@@ -91,18 +87,7 @@ fn encode_state(transmitter: &Transmitter, store: &Store) -> Vec<i64> {
     fields
 }
 
-fn decode_absent_receiver(record: StateRecord) -> Option<NodeId> {
-    u16::try_from((record.get(0) >> ABSENT_RECEIVER_SHIFT) - 1).ok().map(NodeId)
-}
-
-/// Returns whether the transponder of track `id` is silent while all its receivers are out of contact.
-pub fn is_transponder_unmonitored(picture: &Picture, id: TrackId) -> bool {
-    let record = picture.root_state.get_table(StateTableId::Transmitters).find_record(id.0);
-    record.and_then(decode_absent_receiver).is_some()
-}
-
 fn restore_state(transmitter: &mut Transmitter, record: StateRecord, store: &Store) {
-    transmitter.receiver = decode_absent_receiver(record);
     transmitter.owns_id = record.get(0) & LACKS_OWN_ID == 0;
     transmitter.has_jumped &= record.get(0) & HAS_DRIFTED == 0;
     transmitter.is_bound_by_hand = record.get(0) & IS_BOUND_BY_HAND != 0;

@@ -91,8 +91,6 @@ pub struct Transmitter {
     pub request: (Cycle, u16),
     /// The node that reports it. The others that hear it are paused. A picture does not name it.
     pub receiver: Option<NodeId>,
-    /// It is silent, and each node that has reported it is out of contact.
-    pub is_unmonitored: bool,
     /// The ID of its track stays with it. Otherwise it is only `probable` on an older track.
     pub owns_id: bool,
     /// An officer has changed its radar sources, so their position may be far from its fixes.
@@ -144,7 +142,6 @@ impl Transmitter {
             known_digests: SmallVec::new(),
             request: (Cycle(0), 0),
             receiver: None,
-            is_unmonitored: false,
             owns_id: false,
             is_bound_by_hand: false,
             origin: None,

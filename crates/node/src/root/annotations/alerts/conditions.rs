@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use trackmesh_fusion::is_transponder_unmonitored;
 use trackmesh_types::{
     AlertKind, AlertRule, Cycle, Domain, FixedPoint, GeoPoint, Picture, Polygon, Track, TrackId,
     TransponderStatus, ZoneFields, compute_chart_scale, project_to_chart,
@@ -144,10 +143,6 @@ impl ZoneTest<'_> {
                     TransponderStatus::Disagrees | TransponderStatus::Unseen
                 );
                 is_false.then_some(Condition::Present)
-            }
-            // The duration starts again once a receiver can hear it.
-            AlertKind::GoingDark if is_transponder_unmonitored(self.picture, track.id) => {
-                episode.is_some_and(|it| it.is_confirmed).then_some(Condition::Unknown)
             }
             // A vessel may switch its transponder off at its berth.
             AlertKind::GoingDark => {
