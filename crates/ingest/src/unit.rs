@@ -78,18 +78,18 @@ impl UnitTracker {
             age_s: 0.0,
             drift_sigma_m: 0.0,
         });
-        match age_s == 0.0 {
-            true if position.is_valid() => self.update_velocity(list.time, position),
-            true => return,
-            false => self.last_fix = None,
+        if !position.is_valid() {
+            return;
         }
+        let time = list.time.add_seconds(-age_s.max(0.0));
+        self.update_velocity(time, position);
         let Some(velocity_mps) = self.compute_velocity_mps() else { return };
         let speed_mps = velocity_mps.iter().map(|mps| mps * mps).sum::<f64>().sqrt();
         let variance = POSITION_SIGMA_M * POSITION_SIGMA_M + drift_sigma_m * drift_sigma_m;
         list.tracks.push(LocalTrack {
             number: UNIT_TRACK_NUMBER,
             generation: 0,
-            time: list.time.add_seconds(-age_s.max(0.0)),
+            time,
             domain: self.domain,
             position,
             velocity_mps,
@@ -162,21 +162,25 @@ mod tests {
         UnitTracker::new(&UnitConfig { domain: Domain::Surface, name: "KV Tromsø".into() })
     }
 
-    fn complete_list(
-        tracker: &mut UnitTracker,
-        time_s: f64,
-        east_m: f64,
-        tracks: &[LocalTrack],
-    ) -> Vec<LocalTrack> {
+    fn create_list(time_s: f64, east_m: f64, tracks: &[LocalTrack]) -> TrackList {
         let plane = LocalPlane::new(GeoPoint { lat_deg: 63.0, lon_deg: 179.9999 });
-        let mut list = TrackList {
+        TrackList {
             time: UnixTime(0).add_seconds(time_s),
             sensor_position: plane.unproject([east_m, 0.0]).to_geo_point(),
             sensor_range_m: 12e3,
             profile: Default::default(),
             tracks: tracks.to_vec(),
             unobserved_numbers: Vec::new(),
-        };
+        }
+    }
+
+    fn complete_list(
+        tracker: &mut UnitTracker,
+        time_s: f64,
+        east_m: f64,
+        tracks: &[LocalTrack],
+    ) -> Vec<LocalTrack> {
+        let mut list = create_list(time_s, east_m, tracks);
         tracker.complete_list(&mut list, None);
         list.tracks
     }
@@ -195,6 +199,20 @@ mod tests {
                 "at {time_s} s: {east_mps}"
             );
         }
+    }
+
+    #[test]
+    fn fixes_that_are_overdue_in_every_list_give_a_velocity() {
+        let mut tracker = create_tracker();
+        let mut tracks = Vec::new();
+        for time_s in (0..4).map(f64::from) {
+            let mut list = create_list(time_s, 8.0 * time_s, &[]);
+            let fix =
+                PlatformFix { position: list.sensor_position, age_s: 1.5, drift_sigma_m: 0.0 };
+            tracker.complete_list(&mut list, Some(fix));
+            tracks = list.tracks;
+        }
+        assert_eq!(Vec::from_iter(tracks.iter().map(|it| it.velocity_mps[0].round())), [8.0]);
     }
 
     #[test]

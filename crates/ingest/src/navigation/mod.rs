@@ -34,6 +34,8 @@ const MAX_DRIFT_SIGMA_M: f64 = 1000.0;
 /// A faster change of position is not extrapolated.
 const MAX_SPEED_MPS: f64 = 150.0;
 const MAX_HEADING_EXTRAPOLATION_S: f64 = 2.5;
+/// The allowance for the variation of a receiver's latency, before its next fix is overdue.
+const FIX_JITTER_S: f64 = 0.3;
 /// A manual speed must agree with the measured positions over this many intervals, to this much.
 const MOTION_INTERVAL_COUNT: usize = 5;
 const MANUAL_SPEED_TOLERANCE_MPS: f64 = 0.5;
@@ -46,6 +48,8 @@ pub struct OwnShip {
     positions_m: History<3>,
     /// The `DatedTime::sigma_s` of the newest of them.
     position_sigma_s: f64,
+    /// When the newest of them arrived, which is later than its time by the latency of the receiver.
+    position_arrival: UnixTime,
     /// The time of the newest of them that the receiver has not dead-reckoned.
     measurement_time: Option<UnixTime>,
     /// Above mean sea level, of the newest of them.
@@ -72,6 +76,7 @@ impl OwnShip {
             fix_clock: FixClock::default(),
             positions_m: History::new(POSITION_LIMITS),
             position_sigma_s: 0.0,
+            position_arrival: UnixTime::default(),
             measurement_time: None,
             altitude_m: None,
             velocities_mps: History::new(VELOCITY_LIMITS),
@@ -111,6 +116,7 @@ impl OwnShip {
             && self.positions_m.add_value(origin, dated.time, position.to_ecef().0)
         {
             (self.position_sigma_s, self.altitude_m) = (dated.sigma_s, navigation.altitude_m);
+            self.position_arrival = origin.arrival;
             if !navigation.is_estimated {
                 self.measurement_time = Some(dated.time);
             }
@@ -257,12 +263,12 @@ impl OwnShip {
     }
 
     /// Returns the newest measured fix with its time, if the position at `time` is dead-reckoned from
-    /// it for longer than the last interval between fixes.
+    /// it, and no fix has arrived for the last interval between fixes plus `FIX_JITTER_S`.
     pub fn find_overdue_fix(&self, time: UnixTime) -> Option<(UnixTime, GeoPoint)> {
         let (fix_time, fix_m) = self.positions_m.get_newest_sample()?;
         let (_, interval_s) = self.positions_m.list_rates().next()?;
         let is_in_use = self.find_measured_position(time)? == self.find_position(time)?;
-        (is_in_use && time.seconds_since(fix_time) > interval_s)
+        (is_in_use && time.seconds_since(self.position_arrival) > interval_s + FIX_JITTER_S)
             .then(|| (fix_time, Ecef(fix_m).to_geo_point()))
     }
 

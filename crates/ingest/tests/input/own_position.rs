@@ -150,3 +150,17 @@ fn the_position_of_a_unit_has_its_true_age_once_a_fix_is_overdue() {
     let get_age_s = |seconds| sensor.feed.find_platform_fix(get_time(seconds)).unwrap().age_s;
     assert_eq!([5.5, 6.5, 9.0, 15.0].map(get_age_s), [0.0, 1.5, 4.0, 10.0]);
 }
+
+#[test]
+fn the_constant_latency_of_a_receiver_makes_no_fix_overdue() {
+    for latency_s in [0.1, 0.7, 1.7] {
+        let mut sensor = create_sensor(json!({}));
+        for seconds in 0..=9 {
+            let fix = format!("GPRMC,00000{seconds},A,6300.0{seconds},N,00400.0,E,36,0,160127,,,A");
+            let arrival_s = f64::from(seconds) + latency_s;
+            add_sentences(&mut sensor, arrival_s, &[&fix]).unwrap();
+            let age_s = sensor.feed.find_platform_fix(get_time(arrival_s + 0.95)).unwrap().age_s;
+            assert_eq!(age_s, 0.0, "latency {latency_s} s, fix {seconds}");
+        }
+    }
+}
