@@ -1,6 +1,6 @@
 //! AIS as ITU-R M.1371 defines it, in the VDM and VDO sentences of IEC 61162-1.
 
-use std::net::IpAddr;
+use std::{collections::BTreeMap, net::IpAddr};
 
 use ais::{
     AisFragments, AisParser,
@@ -42,6 +42,8 @@ const MIN_UNIX_TIME_S: f64 = 1e9;
 const MAX_SEQUENCE_COUNT: usize = 64;
 /// After more successive wrong checksums of tag blocks, their sender computes them wrongly.
 const MAX_DAMAGED_TAG_COUNT: usize = 3;
+/// A damaged tag block can name any station, so the counts of more stations are cleared.
+const MAX_STATION_COUNT: usize = 4096;
 /// The sentences of one message follow each other at once.
 const SEQUENCE_TIMEOUT_S: f64 = 2.0;
 /// A ship that is slower than this often reports no course.
@@ -74,21 +76,32 @@ pub struct AisDecoder {
     sequences: Vec<Sequence>,
     /// The successive lines whose tag block has had a wrong checksum.
     bad_tag_count: usize,
+    /// The same for each host and tag block source, since other stations can share the input.
+    station_bad_tag_counts: BTreeMap<(Option<IpAddr>, String), usize>,
     /// An intact tag block has had a time stamp, so the arrival of a line does not date it.
     has_stamps: bool,
 }
 
 impl AisDecoder {
     /// Returns whether `tags` have a wrong checksum, from a multiplexer that can compute right ones.
-    fn check_tag_damage(&mut self, tags: &[u8]) -> bool {
-        if tags.ends_with(b"\\") && check_tag_blocks(tags, false).is_ok() {
-            self.bad_tag_count = 0;
-            self.has_stamps |= read_stamp(tags, &[]).is_some();
-        } else if tags.ends_with(b"\\") {
-            self.bad_tag_count += 1;
-            return self.bad_tag_count <= MAX_DAMAGED_TAG_COUNT;
+    fn check_tag_damage(&mut self, line: &Line, tags: &[u8]) -> bool {
+        if !tags.ends_with(b"\\") {
+            return false;
         }
-        false
+        let station = (line.address.map(|it| it.ip()), read_sender_names(&line.bytes).source);
+        if check_tag_blocks(tags, false).is_ok() {
+            self.bad_tag_count = 0;
+            self.station_bad_tag_counts.remove(&station);
+            self.has_stamps |= read_stamp(tags, &[]).is_some();
+            return false;
+        }
+        if self.station_bad_tag_counts.len() > MAX_STATION_COUNT {
+            self.station_bad_tag_counts.clear();
+        }
+        let station_count = self.station_bad_tag_counts.entry(station).or_default();
+        *station_count += 1;
+        self.bad_tag_count += 1;
+        self.bad_tag_count.max(*station_count) <= MAX_DAMAGED_TAG_COUNT
     }
 
     /// Returns `None` for other sentences and messages, and for all but the last of a sequence.
@@ -97,7 +110,7 @@ impl AisDecoder {
         if !matches!(body.get(2..5), Some(b"VDM" | b"VDO")) {
             return Ok(None);
         }
-        let is_damaged = self.check_tag_damage(tags);
+        let is_damaged = self.check_tag_damage(line, tags);
         let fields: Vec<_> = body.split(|&byte| byte == b',').collect();
         let [_, [count @ b'1'..=b'9'], [number], id, channel, payload, ..] = fields[..] else {
             return Err(TransponderError::Ais("it lacks fields".to_owned()));

@@ -284,3 +284,15 @@ fn a_damaged_tag_block_of_a_delayed_feed_costs_its_fix_unless_every_checksum_is_
     });
     assert_eq!(times, [Some(true), None, Some(true), None, None, None, Some(true)]);
 }
+
+#[test]
+fn a_station_with_wrong_tag_checksums_keeps_its_ships_beside_one_with_right_checksums() {
+    let mut receiver = Receiver::new(TransponderFormat::Ais, TimeBase::Utc);
+    let report_counts = [0, 1, 2, 3, 4].map(|index| {
+        let [intact, wrong] = [("A", 257_000_001), ("B", 258_000_001)].map(|(source, mmsi)| {
+            format!("\\s:{source},c:1800057600*00\\{}", build_position_report(mmsi + index, 0, 63))
+        });
+        [set_tag_checksums(&intact), wrong].map(|line| receiver.add_text(0.0, &line).0.len())
+    });
+    assert_eq!(report_counts, [[1, 0], [1, 0], [1, 0], [1, 1], [1, 1]]);
+}
