@@ -266,3 +266,29 @@ fn the_heading_error_of_a_lone_radar_links_no_ships_that_it_tells_apart() {
     let hinted_count = picture.tracks.iter().filter(|track| !track.possibly.is_empty()).count();
     assert!(hinted_count <= 8, "{hinted_count} of 400 tracks have a hint");
 }
+
+#[test]
+fn a_radar_with_a_learned_heading_fault_keeps_the_ids_that_only_it_holds() {
+    let anchorage = create_distant_anchorage(1).targets;
+    let create_shared = |index: i32| {
+        let position_m = [index % 6 - 3, index / 6 - 3].map(|n| 2300.0 * f64::from(n) + 700.0);
+        Target::new(position_m, [0.0; 2])
+    };
+    let targets = anchorage.into_iter().chain((0..36).map(create_shared)).collect();
+    let mut sector = Sector::new(1, 3, targets);
+    sector.radars.iter_mut().for_each(|radar| radar.azimuth_sigma_deg = 0.02);
+    sector.radars[1..].iter_mut().for_each(|radar| radar.hidden_targets.extend(0..400));
+    sector.radars[0].true_bias.heading_deg = 1.5;
+    sector.run_cycles(50);
+    sector.radars[0].hidden_targets.extend(400..436);
+    let before = sector.run_cycles(15);
+    assert!(sector.radars[0].bias.mean.heading_deg > 1.2, "{:?}", sector.radars[0].bias);
+    let expected_ids = sector.get_pure_ids(&before);
+    sector.radars[0].reboot();
+    sector.radars[0].filter = Box::new(|list| list.tracks.clear());
+    sector.run_cycle();
+    sector.radars[0].filter = Box::new(|_| {});
+    let after = sector.run_cycles(20);
+    let ids = sector.get_pure_ids(&after);
+    assert_eq!(ids.iter().zip(&expected_ids).filter(|(a, b)| a != b).count(), 0);
+}

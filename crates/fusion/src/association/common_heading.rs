@@ -13,7 +13,6 @@ use super::element::Element;
 use crate::{
     bias::rigid::RigidTransform,
     estimate::{CovarianceExt, Measurement, dot, split_vector, subtract, turn_clockwise},
-    get_bias_prior,
 };
 
 /// A report rounds a variance by up to this factor.
@@ -29,6 +28,13 @@ const MAX_STEP_INDEX: i32 = 100;
 const MIN_AGREEING_COUNT: usize = 3;
 const MIN_AGREEING_SHARE: f64 = 0.75;
 
+/// The heading error that the radar at `radar_m` states in its reports.
+#[derive(Clone, Copy, Debug)]
+pub struct HeadingError {
+    pub radar_m: [f64; 2],
+    pub sigma_deg: f64,
+}
+
 /// The difference of two positions of one radar, and its errors without the common heading.
 #[derive(Clone, Copy, Debug)]
 pub struct PolarOffset {
@@ -40,11 +46,11 @@ pub struct PolarOffset {
 
 impl PolarOffset {
     /// Returns the offset of the second of `pair` from the first, unless the heading error is small there.
-    pub fn new(pair: [Measurement; 2], radar_m: [f64; 2]) -> Option<Self> {
-        let [first, second] = pair.map(|measurement| narrow_measurement(measurement, radar_m));
+    pub fn new(pair: [Measurement; 2], error: HeadingError) -> Option<Self> {
+        let [first, second] = pair.map(|measurement| narrow_measurement(measurement, error));
         let [first, second] = [first?.estimate, second?.estimate];
         let [(first_range_m, along), (second_range_m, direction)] =
-            [first, second].map(|it| split_vector(subtract(it.position_m, radar_m)));
+            [first, second].map(|it| split_vector(subtract(it.position_m, error.radar_m)));
         let covariance = first.position_covariance.add(second.position_covariance);
         let across = turn_clockwise(along);
         let [along_m2, across_m2] = [along, across].map(|it| dot(it, covariance.multiply(it)));
@@ -93,17 +99,17 @@ fn find_match(
     supports.max_by(|a, b| a.1.total_cmp(&b.1)).unwrap_or_default()
 }
 
-/// Returns `element`, which only the radar at `radar_m` holds, turned by `step_deg` and without the
-/// starting heading error of that radar. Returns `None` if that error is small.
+/// Returns `element`, which only one radar holds, turned by `step_deg` and without the heading `error`
+/// of that radar. Returns `None` if that error is small.
 pub fn remove_heading_error(
     element: &Element,
-    radar_m: [f64; 2],
+    error: HeadingError,
     step_deg: f64,
 ) -> Option<Element> {
-    let rotation = RigidTransform::new([radar_m; 2], step_deg);
+    let rotation = RigidTransform::new([error.radar_m; 2], step_deg);
     let correct_measurement = |mut measurement: Measurement| {
         measurement.estimate.position_m = rotation.apply(measurement.estimate.position_m);
-        narrow_measurement(measurement, radar_m)
+        narrow_measurement(measurement, error)
     };
     let measurement = correct_measurement(element.measurement)?;
     let mut narrowed = Element { measurement, ..element.clone() };
@@ -113,12 +119,16 @@ pub fn remove_heading_error(
     Some(narrowed)
 }
 
-fn narrow_measurement(mut measurement: Measurement, radar_m: [f64; 2]) -> Option<Measurement> {
+fn narrow_measurement(mut measurement: Measurement, error: HeadingError) -> Option<Measurement> {
     let estimate = &mut measurement.estimate;
-    let (range_m, line_of_sight) = split_vector(subtract(estimate.position_m, radar_m));
+    let (range_m, line_of_sight) = split_vector(subtract(estimate.position_m, error.radar_m));
     let [along_m2, across_m2] = [line_of_sight, turn_clockwise(line_of_sight)]
         .map(|axis| dot(axis, estimate.position_covariance.multiply(axis)));
-    let heading_m2 = (f64::from(get_bias_prior().sigma.heading_deg).to_radians() * range_m).powi(2);
+    let heading_m2 = (error.sigma_deg.to_radians() * range_m).powi(2);
+    // A track of the last boot can have had a solved heading.
+    if 2.0 * across_m2 < heading_m2 {
+        return Some(measurement);
+    }
     let own_m2 = (across_m2 - ROUNDING_FACTOR * heading_m2).max(along_m2);
     estimate.position_covariance = Covariance::from_axes(line_of_sight, along_m2, own_m2);
     (heading_m2.min(across_m2) > MIN_VARIANCE_RATIO * along_m2).then_some(measurement)

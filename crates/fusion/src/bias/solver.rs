@@ -166,6 +166,15 @@ impl BiasSolver {
         self.get_estimate(radar).or(self.retained.get(&radar).copied()).map(widen_for_restart)
     }
 
+    /// Returns the heading sigma that `radar` states, while that is no narrower than the prior.
+    pub(crate) fn get_unsolved_heading_sigma_deg(&self, radar: NodeId) -> Option<f32> {
+        let prior_deg = get_bias_prior().sigma.heading_deg;
+        let Some(estimate) = self.get_initial_estimate(radar) else { return Some(prior_deg) };
+        let is_unsolved =
+            !self.radars.contains_key(&radar) && estimate.sigma.heading_deg > prior_deg;
+        is_unsolved.then_some(estimate.sigma.heading_deg)
+    }
+
     pub fn has_changed_since(&self, radar: NodeId, cycle: Cycle) -> bool {
         self.radars.get(&radar).is_some_and(|state| state.updated > cycle)
     }

@@ -151,7 +151,7 @@ pub fn correct_radars(store: &mut Store, survey: &Survey, solver: &mut BiasSolve
         {
             solver.restore_estimate(id, mean);
         }
-        state.has_bias_estimate = solver.get_initial_estimate(id).is_some();
+        state.unsolved_heading_sigma_deg = solver.get_unsolved_heading_sigma_deg(id);
         state.gross_bias = (solver.get_estimate(id).map(|estimate| estimate.mean))
             .map(|mean| Alignment { heading_deg: mean.heading_deg, offset_m: mean.position_m })
             .or(state.gross_bias)

@@ -181,8 +181,8 @@ pub struct AlignmentState {
     boot: Boot,
     /// The correction that the radar has yet to apply. `Alignment::default()` removes one.
     pub commanded: Option<Alignment>,
-    /// Otherwise its reports state the starting sigmas of its bias.
-    pub has_bias_estimate: bool,
+    /// From `BiasSolver::get_unsolved_heading_sigma_deg`.
+    pub unsolved_heading_sigma_deg: Option<f32>,
     /// The bias solver still has its estimate from a picture that `discard_inherited_state` has refuted.
     pub has_outdated_estimate: bool,
     /// From `adopt_known_errors`, until the bias solver has it.

@@ -1,4 +1,4 @@
-//! Finds by how much the heading of a radar without a bias estimate has changed in a restart.
+//! Finds by how much the heading of a radar without a current bias estimate has changed in a restart.
 
 use std::collections::BTreeMap;
 
@@ -6,16 +6,17 @@ use smallvec::SmallVec;
 use trackmesh_types::{Cycle, NodeId};
 
 use super::{store::Store, track::Handle};
-use crate::association::common_heading::{PolarOffset, estimate_heading_step_deg};
+use crate::association::common_heading::{HeadingError, PolarOffset, estimate_heading_step_deg};
 
 /// It bounds the time of an estimate.
 const MAX_SAMPLE_COUNT: usize = 256;
 
-/// Returns the radar and its position, if it alone holds `handle` and states its starting heading sigma.
-pub fn find_unaligned_radar(store: &Store, handle: Handle) -> Option<(NodeId, [f64; 2])> {
+/// Returns the radar and its heading error, if it alone holds `handle` and that error is unsolved.
+pub fn find_unaligned_radar(store: &Store, handle: Handle) -> Option<(NodeId, HeadingError)> {
     let [source] = store.tracks[handle].sources[..] else { return None };
-    let radar = store.radars.get(&source.radar).filter(|it| !it.alignment.has_bias_estimate)?;
-    Some((source.radar, radar.position_m?))
+    let radar = store.radars.get(&source.radar)?;
+    let sigma_deg = radar.alignment.unsolved_heading_sigma_deg?.into();
+    Some((source.radar, HeadingError { radar_m: radar.position_m?, sigma_deg }))
 }
 
 /// Returns the offset of the second of `handles` from the first, if one unaligned radar holds both alone.
@@ -24,10 +25,10 @@ pub fn measure_polar_offset(
     handles: [Handle; 2],
     cycle: Cycle,
 ) -> Option<PolarOffset> {
-    let (radar, radar_m) = find_unaligned_radar(store, handles[0])?;
+    let (radar, error) = find_unaligned_radar(store, handles[0])?;
     find_unaligned_radar(store, handles[1]).filter(|other| other.0 == radar)?;
     let [first, second] = handles.map(|handle| store.tracks[handle].data);
-    PolarOffset::new([first?, second?].map(|data| data.predict_to(cycle)), radar_m)
+    PolarOffset::new([first?, second?].map(|data| data.predict_to(cycle)), error)
 }
 
 /// Returns the step in degrees of each radar whose `claimants` agree on one. Each claimant comes with

@@ -363,8 +363,8 @@ fn score_claimant(
     let shares = survey.shares.compute_shares();
     let mut resumptions = score_resumptions(&element, &prior, &elements, cycle, shares);
     let narrow_element = |handle: Handle, element: &Element, step_deg: f64| {
-        let (_, radar_m) = find_unaligned_radar(store, handle).filter(|it| it.0 == radar_id)?;
-        remove_heading_error(element, radar_m, step_deg)
+        let (_, error) = find_unaligned_radar(store, handle).filter(|it| it.0 == radar_id)?;
+        remove_heading_error(element, error, step_deg)
     };
     let step_deg = heading_steps_deg.get(&radar_id).copied();
     if let Some(own) = narrow_element(claimant, &element, step_deg.unwrap_or(0.0)) {
