@@ -159,3 +159,10 @@ Nine scripts of the independent tests of c7adeaa demanded more than was required
 The requirement was that every credential which a restore reinstates works again only after a confirmation. Only users meet it: [radars are not suspended](restored-credentials.md#radars). So the case of the radar has two scripts, and the second is an expected failure.
 
 The replacements have no option that omits the trigger. A precondition that does not hold gives no verdict, so each failure on c7adeaa is that of an assertion.
+
+## Tests that each change of timing redrew
+
+| test | what was wrong | replacement |
+|---|---|---|
+| `tracks_that_restart_behind_a_full_radio_keep_their_ids` | It allowed 12 changed IDs in 4 seeds. A seed changes 0 to 17, and the code that it was written for averages 2.6 on 48 seeds. Builds with the same mean gave 6, 9, 14, 17 and 27 | The same 3 IDs a seed, on 48 seeds. They changed 124 before the fixes of overload, and 118 after |
+| The expected failure `reduced_to_170_kbit_s` | It expected the message of a gap, but on some seeds the simulator first reports a follower that stays behind | It expects either |

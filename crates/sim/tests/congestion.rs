@@ -74,11 +74,12 @@ fn count_changed_ids(seed: u64) -> u64 {
     report.promises.stable_ids.violations
 }
 
-/// Without the rows of restarts in the requests, these seeds change about 55 IDs.
+/// A seed changes 0 to 17 IDs, and about 14 on average without the rows of restarts in the requests.
 #[test]
 fn tracks_that_restart_behind_a_full_radio_keep_their_ids() {
-    let change_count: u64 = (1..=4).map(count_changed_ids).sum();
-    assert!(change_count <= 12, "{change_count} IDs have changed");
+    const SEED_COUNT: u64 = 48;
+    let change_count: u64 = (1..=SEED_COUNT).map(count_changed_ids).sum();
+    assert!(change_count <= 3 * SEED_COUNT, "{change_count} IDs have changed");
 }
 
 #[test]
