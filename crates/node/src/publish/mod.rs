@@ -17,8 +17,8 @@ mod view;
 use std::{sync::Arc, time::Duration};
 
 use trackmesh_types::{
-    Area, BoundingBox, ChangeLog, Cycle, EpochId, FeedFault, Instant, NodeId, Picture, Publication,
-    Scope, TrackList,
+    Area, ChangeLog, Cycle, EpochId, FeedFault, Instant, NodeId, Picture, Publication, Scope,
+    TrackList,
 };
 use trackmesh_wire::messages::pictures::{PictureBody, PictureMessage, compute_scope_id};
 
@@ -95,18 +95,20 @@ impl Pictures {
         self.supply_time = now;
     }
 
-    /// Fetches the marks and alarms as a client without tracks does.
+    /// Fetches the marks and alarms for this node itself, without serving a picture.
     pub fn subscribe_to_annotations(&mut self, now: Instant) {
-        self.subscriber.subscribe(now, Some(BoundingBox::EMPTY));
+        self.subscriber.subscribe_to_annotations(now);
     }
 
     /// Ranks this node as a partition root by what it starts from: 0 without a subscription, 1 without a
-    /// picture, 2 with the annotations, and 3 with a distant area, whose tracks then need no keyframes.
+    /// picture, 2 with only the annotations, 3 with a client's picture, and 4 if that is of a distant area,
+    /// whose tracks then need no keyframes.
     pub fn get_client_rank(&self, now: Instant) -> u32 {
-        let get_rank = |urgency| 2 + urgency as u32;
-        self.subscriber
-            .get_subscription_age(now)
-            .map_or(0, |_| self.subscriber.find_least_held_urgency(now).map_or(1, get_rank))
+        match self.subscriber.find_least_held_urgency(now) {
+            Some(urgency) => 3 + urgency as u32,
+            None if self.subscriber.has_picture(now) => 2,
+            None => self.subscriber.get_subscription_age(now).is_some().into(),
+        }
     }
 
     pub fn begin_read(&mut self, context: &Context, request_id: u64, area: Area) {
@@ -260,11 +262,15 @@ impl Pictures {
                 self.source.supply_relay(context, &mut self.relay, &self.change_log);
             }
         }
-        for publication in
+        for (mut publication, has_clients) in
             self.subscriber.advance(context, &mut self.relay, &mut self.change_log, is_sink)
         {
             tracing::debug!(cycle = %publication.picture.cycle, "received a picture");
-            self.offer_publication(context, publication);
+            if has_clients {
+                self.offer_publication(context, publication);
+            } else {
+                self.update_annotations(&mut publication);
+            }
         }
         self.relay.advance(context, is_sink);
         let is_current = !(is_sink && self.is_behind);

@@ -49,12 +49,21 @@ impl Subscriber {
 
     /// Returns for how long this node has had clients.
     pub fn get_subscription_age(&self, now: Instant) -> Option<Duration> {
-        self.views.iter().any(|view| now < view.expiry).then(|| now - self.subscribed_at)
+        self.iterate_client_views().any(|view| now < view.expiry).then(|| now - self.subscribed_at)
     }
 
-    /// Returns the least urgency among the areas of which this node has a picture.
+    fn iterate_client_views(&self) -> impl Iterator<Item = &View> {
+        self.views.iter().filter(|view| view.has_clients)
+    }
+
+    /// Returns whether any view, also one without clients, has a picture.
+    pub fn has_picture(&self, now: Instant) -> bool {
+        self.views.iter().any(|view| now < view.expiry && view.last.is_some())
+    }
+
+    /// Returns the least urgency among the areas of which the clients have a picture.
     pub fn find_least_held_urgency(&self, now: Instant) -> Option<Urgency> {
-        let views = self.views.iter().filter(|view| now < view.expiry && view.last.is_some());
+        let views = self.iterate_client_views().filter(|it| now < it.expiry && it.last.is_some());
         views.map(|view| view.urgency).max()
     }
 
@@ -62,20 +71,30 @@ impl Subscriber {
         if self.get_subscription_age(now).is_none() {
             self.subscribed_at = now;
         }
+        self.renew_view(now, area, true);
+    }
+
+    /// Fetches the picture without tracks, which does not count as a client's subscription.
+    pub fn subscribe_to_annotations(&mut self, now: Instant) {
+        self.renew_view(now, Some(BoundingBox::EMPTY), false);
+    }
+
+    fn renew_view(&mut self, now: Instant, area: Area, has_clients: bool) {
         let expiry = now + SUBSCRIPTION_LIFETIME;
-        if let Some(view) = self.views.iter_mut().find(|view| view.area == area) {
+        let is_same = |view: &&mut View| (view.area, view.has_clients) == (area, has_clients);
+        if let Some(view) = self.views.iter_mut().find(is_same) {
             view.expiry = expiry;
             return;
         }
         self.views.sort_by_key(|view| std::cmp::Reverse(view.expiry));
         self.views.truncate(MAX_VIEW_COUNT - 1);
-        self.views.push(View::new(area, expiry));
+        self.views.push(View::new(area, has_clients, expiry));
         self.renewal_time = now;
     }
 
-    /// Returns the last picture of each area.
+    /// Returns the last picture of each area that has clients.
     pub fn iterate_pictures(&self) -> impl Iterator<Item = &Arc<Picture>> {
-        self.views.iter().filter_map(|view| view.last.as_ref())
+        self.iterate_client_views().filter_map(|view| view.last.as_ref())
     }
 
     /// Returns the last global picture of the view of all tiles, after its predecessor if that is here.
@@ -91,7 +110,7 @@ impl Subscriber {
     }
 
     pub fn is_receiving(&self, now: Instant) -> bool {
-        self.views.iter().any(|view| view.fetch.is_some())
+        self.iterate_client_views().any(|view| view.fetch.is_some())
             && self.progress_at.is_some_and(|time| now < time + 4 * RENEWAL_PERIOD)
     }
 
@@ -107,14 +126,15 @@ impl Subscriber {
         }
     }
 
-    /// Returns the pictures that have become complete. A node that `is_sink` fetches none.
+    /// Returns the pictures that have become complete, each with `has_clients` of its view. A node that
+    /// `is_sink` fetches none.
     pub fn advance(
         &mut self,
         context: &Context,
         relay: &mut Relay,
         change_log: &mut ChangeLog,
         is_sink: bool,
-    ) -> Vec<Publication> {
+    ) -> Vec<(Publication, bool)> {
         let (now, mut publications) = (context.now.monotonic, Vec::new());
         let is_renewal_due = context.is_due(self.next_deadline());
         if is_renewal_due {
@@ -131,7 +151,7 @@ impl Subscriber {
                 self.renew_fetch(context, relay, index);
             }
             while let Some(publication) = self.advance_view(context, relay, change_log, index) {
-                publications.push(publication);
+                publications.push((publication, self.views[index].has_clients));
             }
         }
         if is_renewal_due || !publications.is_empty() {
@@ -148,8 +168,8 @@ impl Subscriber {
     fn list_pinned_cycles(&self, scope: Scope) -> BTreeSet<(Scope, Cycle)> {
         // A partition inherits the tiles of the last global picture of its root, which a cut can make
         // one older or newer than that of this node.
-        let mut cycles =
-            BTreeSet::from_iter(self.iterate_pictures().map(|it| (it.scope, it.cycle)));
+        let pictures = self.views.iter().filter_map(|view| view.last.as_ref());
+        let mut cycles = BTreeSet::from_iter(pictures.map(|it| (it.scope, it.cycle)));
         cycles.extend(self.views.iter().filter_map(|it| Some((Scope::Global, it.previous_cycle?))));
         for Fetch { directory, missing, .. } in self.views.iter().filter_map(|it| it.fetch.as_ref())
         {
@@ -201,7 +221,7 @@ impl Subscriber {
     ) -> Option<Publication> {
         let (now, scope, view) = (context.now.monotonic, relay.scope, &mut self.views[index]);
         let need = create_whole_need(view.urgency);
-        let mut is_changed = view.fetch.is_none();
+        let (mut is_changed, has_clients) = (view.fetch.is_none(), view.has_clients);
         let (last, epoch) = (view.last.clone(), change_log.get_epoch());
         if is_changed {
             let last_cycle = view.get_last_cycle(scope);
@@ -220,7 +240,7 @@ impl Subscriber {
             let fetch = view.start_fetch(now, (relay, rate_bit_s), &self.store)?;
             let (cycle, object_count) = (fetch.directory.cycle, fetch.missing.len());
             tracing::debug!(%cycle, object_count, fetch.is_preliminary, "fetching a picture");
-            if !fetch.is_preliminary {
+            if has_clients && !fetch.is_preliminary {
                 self.changes.request_changes(now, relay, change_log, fetch, last.as_deref());
             }
         }
@@ -237,7 +257,7 @@ impl Subscriber {
                 self.views.iter_mut().for_each(View::reset_transfer);
                 return None;
             }
-            if fetch.missing.len() < missing_count {
+            if has_clients && fetch.missing.len() < missing_count {
                 self.progress_at = Some(now);
             }
             if !fetch.missing.is_empty() || std::mem::replace(&mut fetch.has_listed_records, true) {

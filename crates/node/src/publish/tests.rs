@@ -90,7 +90,28 @@ fn a_client_of_all_tiles_outranks_one_of_a_near_area_only_with_a_picture() {
     network.run_for(1_000_000);
     assert_eq!(list_ranks(&mut network), [0, 1, 1]);
     network.run_cycles(&pictures[1..]);
-    assert_eq!(list_ranks(&mut network), [0, 3, 2]);
+    assert_eq!(list_ranks(&mut network), [0, 4, 3]);
+}
+
+#[test]
+fn a_subscription_to_annotations_serves_no_picture_and_ranks_below_a_client() {
+    let (mut network, pictures) = (Network::new(&[[0, 1], [0, 2]]), generate_pictures(4));
+    network.stations[2].clients = vec![(parse_area("4.2,63.1,4.6,63.4"), None)];
+    for picture in pictures.chunks(1) {
+        network.call_station(1, |it, context| it.subscribe_to_annotations(context.now.monotonic));
+        network.run_cycles(picture);
+    }
+    let ranks = [1, 2].map(|index| {
+        let mut rank = 0;
+        network.call_station(index, |it, context| rank = it.get_client_rank(context.now.monotonic));
+        rank
+    });
+    assert!(0 < ranks[0] && ranks[0] < ranks[1], "ranks: {ranks:?}");
+    let station = &network.stations[1];
+    assert!(station.publications.is_empty(), "a picture without clients was served");
+    let saved = Some(Arc::new(pictures[0].clone()));
+    let base = station.pictures.select_partition_base(saved, FIRST_CYCLE + 5).unwrap();
+    assert!(!base.tracks.is_empty(), "the partition starts without tracks");
 }
 
 #[test]
@@ -163,7 +184,7 @@ fn a_cycle_before_the_partition_does_not_count_as_a_fetch_of_its_changes() {
         ambiguous_cycles: Default::default(),
     };
     relay.directories.insert(directory.cycle, directory.into());
-    let mut view = super::view::View::new(None, Instant::NEVER);
+    let mut view = super::view::View::new(None, true, Instant::NEVER);
     let fetch = view.start_fetch(Instant(0), (&relay, 1e7), &Default::default()).unwrap();
     for (after, expected_count) in [(90, 0), (106, 1)] {
         fetcher.after = Some(Cycle(after));
@@ -446,7 +467,7 @@ fn fetch_changes_slowly(duration_s: u32) -> Cycle {
         ambiguous_cycles: Default::default(),
     };
     relay.directories.insert(directory.cycle, directory.into());
-    let mut view = super::view::View::new(None, Instant::NEVER);
+    let mut view = super::view::View::new(None, true, Instant::NEVER);
     let fetch = view.start_fetch(Instant(0), (&relay, 1e7), &Default::default()).unwrap();
     let mut change_log = ChangeLog::default();
     fetcher.after = Some(Cycle(100));

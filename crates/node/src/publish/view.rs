@@ -55,6 +55,8 @@ enum Pace {
 
 pub struct View {
     pub area: Area,
+    /// Otherwise the node itself takes the annotations, and the pictures are not served.
+    pub has_clients: bool,
     pub expiry: Instant,
     pub urgency: Urgency,
     pub fetch: Option<Fetch>,
@@ -69,10 +71,11 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(area: Area, expiry: Instant) -> Self {
+    pub fn new(area: Area, has_clients: bool, expiry: Instant) -> Self {
         let range = area.as_ref().map(TileRange::from_area);
         Self {
             area,
+            has_clients,
             expiry,
             urgency: Urgency::Near,
             fetch: None,
