@@ -141,7 +141,7 @@ The early flush of a head applies only from 4 hops on. That condition was added 
 
 ## Replaced scripts of the independent tests
 
-Nine scripts of the independent tests of c7adeaa demanded more than was required, or something else. Their replacements are in [`tools/regressions`](../tools/regressions/README.md). Their author wrote none of the fixes. No other reader has checked them.
+Ten scripts of the independent tests of c7adeaa demanded more than was required, or something else. Their replacements are in [`tools/regressions`](../tools/regressions/README.md). Their author wrote none of the fixes. No other reader has checked them.
 
 | old script | its demand | replacement, and what it asserts | c7adeaa | with the fixes |
 |---|---|---|---|---|
@@ -155,6 +155,7 @@ Nine scripts of the independent tests of c7adeaa demanded more than was required
 | `journal_5_restore_loses_undistributed_revocation` | Working token files, and the radar stays locked out | `undistributed_revocation_is_reported`: `units revoke` exits 1, and `root restore` lists the radar | Exits 0 | Passes |
 | The same | | `restore_suspends_radars`: the radar is not admitted without a confirmation | Admitted | **Fails** alike |
 | `crew_mark_lands_on_other_vessel` | The mark on the skiff | `crew_mark_stays_off_other_vessel`: a saved mark is on the skiff, and any other is on no live track | Saved on the ship | Passes, saved on the skiff |
+| `settings_miss_radars_without_unit_key` | Exit code 0 of `units set`, although its find allows a refusal | `settings_reach_all_radars_or_are_refused`: all radars restart, or the command names the radar without a key and none restarts. With the key, all restart | Exits 0, and one of two restarts | Passes, by a refusal |
 
 The requirement was that every credential which a restore reinstates works again only after a confirmation. Only users meet it: [radars are not suspended](restored-credentials.md#radars). So the case of the radar has two scripts, and the second is an expected failure.
 
