@@ -8,6 +8,6 @@
 
 **Not chosen.** The reply to a receiver could state the acknowledgement. That needs new fields in both directions, and a second copy of the alarm in the registry.
 
-**Test.** `a_partition_whose_nodes_had_no_client_knows_the_acknowledgements`. The expected failure of that name tested a new `AnnotationKeeper`, which no fix could inform. It now runs a whole node beside a replica, cuts the link, and makes the same assertion.
+**Test.** `a_partition_whose_nodes_had_no_client_knows_the_acknowledgements`. The expected failure of that name tested a new `AnnotationKeeper`, which no fix could inform. It now runs a whole node beside a replica, cuts the link, and makes the same assertion, for a beacon without a position and for one with a track.
 
 **Cost.** The summary of each cycle to those radars, and every mark once.

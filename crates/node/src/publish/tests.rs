@@ -1,5 +1,6 @@
 use std::sync::Arc;
 
+use trackmesh_mesh::Destination;
 use trackmesh_types::*;
 use trackmesh_wire::{
     encode_picture, generate_sample_annotations, generate_sample_picture,
@@ -10,7 +11,7 @@ use super::{
     Pictures,
     test_network::{FIRST_CYCLE, Network},
 };
-use crate::Input;
+use crate::{Input, message::Message};
 
 const LINE: &[[usize; 2]] = &[[0, 1], [1, 2], [2, 3]];
 
@@ -488,32 +489,84 @@ fn a_transfer_of_changes_that_makes_progress_has_no_timeout() {
     assert_eq!(fetch_changes_slowly(6), Cycle(100), "a transfer of 6 s was abandoned");
 }
 
-#[test]
-fn a_partition_whose_nodes_had_no_client_knows_the_acknowledgements() {
-    let (mut network, mut pictures) = (Network::new(&[[0, 1]]), generate_pictures(6));
-    let beacon = UnlocatedBeacon { mmsi: 972_010_808, receiver: NodeId(9) };
-    for picture in &mut pictures {
+const BEACON: UnlocatedBeacon = UnlocatedBeacon { mmsi: 972_010_808, receiver: NodeId(9) };
+
+/// Asserts that an acknowledged alarm with `cause` and `track` stays the only one after a cut of its receiver,
+/// which has no client before. `send_signal` runs before each global cycle. Returns the last partial picture.
+fn assert_acknowledgement_persists(
+    cause: AlarmCause,
+    track: TrackId,
+    send_signal: impl Fn(&mut Network, Cycle),
+) -> Arc<Picture> {
+    let mut network = Network::new(&[[0, 1]]);
+    network.start_radar(BEACON.receiver);
+    for mut picture in generate_pictures(6) {
         picture.annotations = Annotations::default();
         let alarm = Alarm {
             id: picture.annotations.advance_revision(FIRST_CYCLE),
-            cause: AlarmCause::UnlocatedDistress { beacon, is_ongoing: true },
-            track: TrackId(0),
+            cause,
+            track,
             time: 1,
             sighting: Sighting::default(),
             overflow_count: 0,
             acknowledgement_time: Some(2),
         };
         picture.annotations.alarms.insert_record(alarm);
+        send_signal(&mut network, picture.cycle);
+        network.run_cycles(&[picture]);
     }
-    network.start_radar(beacon.receiver);
-    network.send_radar_input(Input::UnlocatedDistress(beacon.mmsi));
-    network.run_cycles(&pictures);
     network.is_radar_linked = false;
     network.run_for(5_000_000);
     network.send_radar_input(Input::Subscribe { area: None, after: None });
     network.run_for(2_000_000);
-    let picture = &network.radar_pictures[network.radar_pictures.len() - 1];
-    assert!(picture.scope != Scope::Global && picture.unlocated_beacons == [beacon], "{picture:?}");
+    let picture = network.radar_pictures.pop().unwrap();
+    assert_ne!(picture.scope, Scope::Global);
     let times = Vec::from_iter(picture.annotations.alarms.iter().map(|it| it.acknowledgement_time));
     assert_eq!(times, [Some(2)], "the acknowledged alarm is open again");
+    picture
+}
+
+#[test]
+fn a_partition_whose_nodes_had_no_client_knows_the_acknowledgements() {
+    let cause = AlarmCause::UnlocatedDistress { beacon: BEACON, is_ongoing: true };
+    let picture = assert_acknowledgement_persists(cause, TrackId(0), |network, _| {
+        network.send_radar_input(Input::UnlocatedDistress(BEACON.mmsi))
+    });
+    assert_eq!(picture.unlocated_beacons, [BEACON]);
+}
+
+#[test]
+fn a_partition_whose_nodes_had_no_client_knows_the_acknowledgement_of_a_located_beacon() {
+    let (id, track) = (TransponderId::Mmsi(BEACON.mmsi), TrackId(7));
+    let fix = Fix {
+        domain: Domain::Surface,
+        position: FixedPoint { lat_e5: 6_300_000, lon_e5: 400_000 },
+        velocity_dm_s: Some([0; 2]),
+        altitude_m: None,
+        interval_s: 60,
+        is_inoperative: false,
+        is_age_unknown: false,
+        is_on_ground: false,
+        is_altitude_geometric: false,
+        distress: Some(Distress::Active),
+    };
+    let cause = AlarmCause::Distress { signal: DistressSignal::ManOverboard, is_ongoing: true };
+    let picture = assert_acknowledgement_persists(cause, track, |network, cycle| {
+        let reports = vec![SelfReport {
+            id,
+            time: cycle.start_time(),
+            fix: Some(fix),
+            description: Description::default(),
+            declaration_age_s: None,
+        }];
+        network.send_radar_input(Input::SelfReports { input_id: 0, reports });
+        // The stations run no root merge, which would send this label.
+        let reply = TransponderReply { labels: vec![(id, Some(track))], ..Default::default() };
+        let destination = Destination::Node(BEACON.receiver);
+        network.call_station(0, |_, context| {
+            context.send_message(destination, &Message::TransponderReply(reply))
+        });
+    });
+    let identity = picture.find_track(track).and_then(|track| track.identity.as_ref());
+    assert!(identity.is_some_and(|it| it.find_distress_signal().is_some()), "{picture:?}");
 }
