@@ -141,7 +141,7 @@ The early flush of a head applies only from 4 hops on. That condition was added 
 
 ## Replaced scripts of the independent tests
 
-Ten scripts of the independent tests of c7adeaa demanded more than was required, or something else. Their replacements are in [`tools/regressions`](../tools/regressions/README.md). Their author wrote none of the fixes. No other reader has checked them.
+Eleven scripts of the independent tests of c7adeaa demanded more than was required, or something else. Their replacements are in [`tools/regressions`](../tools/regressions/README.md). Their author wrote none of the fixes. No other reader has checked them.
 
 | old script | its demand | replacement, and what it asserts | c7adeaa | with the fixes |
 |---|---|---|---|---|
@@ -156,6 +156,7 @@ Ten scripts of the independent tests of c7adeaa demanded more than was required,
 | The same | | `restore_suspends_radars`: the radar is not admitted without a confirmation | Admitted | **Fails** alike |
 | `crew_mark_lands_on_other_vessel` | The mark on the skiff | `crew_mark_stays_off_other_vessel`: a saved mark is on the skiff, and any other is on no live track | Saved on the ship | Passes, saved on the skiff |
 | `settings_miss_radars_without_unit_key` | Exit code 0 of `units set`, although its find allows a refusal | `settings_reach_all_radars_or_are_refused`: all radars restart, or the command names the radar without a key and none restarts. With the key, all restart | Exits 0, and one of two restarts | Passes, by a refusal |
+| `old_image_leads_second_tier` | 200 for every saved cycle, although its find allows the station to wait | `old_image_neither_saves_nor_answers`: the station saves nothing in its old epoch and names `root join`. Each later cycle gets 503 or the saved picture | Saves its old epoch | Passes |
 
 The requirement was that every credential which a restore reinstates works again only after a confirmation. Only users meet it: [radars are not suspended](restored-credentials.md#radars). So the case of the radar has two scripts, and the second is an expected failure.
 
