@@ -42,8 +42,6 @@ pub fn resize_tier(station: &dyn Station, members: &[NodeId]) -> anyhow::Result<
         print_instructions(station, &status, &EpochBranch { id: epoch.id, ..branch })?;
         return wait_for_first_cycle(station);
     }
-    let status = resume_only_member(station, status)?;
-    let epoch = &status.replica.epoch;
     ensure!(
         epoch.is_retired || status.replica.leader.is_some(),
         "nothing was changed, because there is no leader: {}. If a majority is lost, run `root \
@@ -61,20 +59,6 @@ pub fn resize_tier(station: &dyn Station, members: &[NodeId]) -> anyhow::Result<
     }
     Resize { station, branch, unrelated_epochs, verified_paths: RefCell::default() }
         .run_steps(status)
-}
-
-/// An only member that has restarted with the new `replicas` cannot tell that its disk is current.
-/// Lets it lead beside new stations, and returns the status after that, or after `DISCOVERY_TIMEOUT`.
-fn resume_only_member(station: &dyn Station, status: GroupStatus) -> anyhow::Result<GroupStatus> {
-    let replica = &status.replica;
-    if replica.leader.is_some() || replica.epoch.is_retired || replica.members != [station.get_id()]
-    {
-        return Ok(status);
-    }
-    let deadline = station.read_monotonic_clock() + DISCOVERY_TIMEOUT;
-    repeat_request(station, &AdminRequest::ConfirmNewStations, |status| {
-        status.replica.leader.is_some() || station.read_monotonic_clock() >= deadline
-    })
 }
 
 /// Returns whether a resize to the present members has left only `root join` to do. A conflicting log

@@ -14,9 +14,6 @@ pub enum AdminRequest {
     /// Has the replica fill the gaps of its history also without a vote. `PrepareBranch` then waits
     /// for all that the reachable replicas can supply.
     FetchHistory,
-    /// States that the further stations in the configuration of an only member are new. It then leads,
-    /// if it hears each of them and none has a log.
-    ConfirmNewStations,
 }
 
 /// A change to the replicated settings. Each is idempotent.

@@ -132,7 +132,7 @@ pub enum Obstacle {
     OtherEpoch { nodes: Vec<NodeId>, epoch: EpochId },
     #[error(
         "replicas {}, which its configuration names. If its log has the present members, set \
-         `replicas = [{}]`. To add them to an only member, start them and run `root resize`",
+         `replicas = [{}]`",
         join_nodes(.absent),
         join_nodes(.members)
     )]

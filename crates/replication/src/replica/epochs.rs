@@ -203,24 +203,6 @@ impl Replica {
         }
     }
 
-    /// Executes `AdminRequest::ConfirmNewStations`, and returns whether that has ended the wait.
-    pub(super) fn confirm_new_stations(&mut self, now: Instant) -> bool {
-        let Some(Obstacle::Configuration { absent, .. }) = &self.recovery.obstacle else {
-            return false;
-        };
-        let is_empty = |&node: &NodeId| {
-            let mut peers = self.select_peers(node).iterate_reachable(now);
-            peers.any(|Peer { status, .. }| {
-                status.standing.get_node() == node && status.history.lineage.last_index == 0
-            })
-        };
-        let is_confirmed = self.is_only_member() && absent.iter().all(is_empty);
-        if is_confirmed {
-            self.recovery.history.configured.retain(|node| !absent.contains(node));
-        }
-        is_confirmed
-    }
-
     /// Returns whether a new epoch can begin from the log on the disk. Has a better log copied from
     /// a replica that cannot write.
     pub(super) fn prepare_branch(&mut self, now: Instant) -> Result<bool, String> {

@@ -217,7 +217,6 @@ impl Replica {
                 self.recovery.needs_history = true;
                 Ok(self.refill.is_complete())
             }
-            AdminRequest::ConfirmNewStations => Ok(self.confirm_new_stations(now)),
         };
         self.process_output(now);
         let is_command_complete = match result {
