@@ -12,4 +12,4 @@
 
 **Tests.** `a_root_whose_leader_cannot_save_admits_users_unless_it_knows_of_a_later_cycle`, `each_replica_has_the_cycle_of_a_leader_with_stalled_disks_or_a_retired_epoch`.
 
-**Cost.** A station of a retired epoch that hears no replica of the next one counts as cut off, and admits the users that it last saved.
+**Cost.** A station of a retired epoch that [has not heard](left-stations-admit-revoked-user.md) the next one save counts as cut off, and admits the users that it last saved.

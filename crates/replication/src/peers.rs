@@ -185,7 +185,7 @@ impl Peers {
         }
     }
 
-    /// Compares `own_cycle`, the newest saved one, with a `status` of the same history.
+    /// Compares `own_cycle`, the newest saved one, with a `status` of the same history or of another epoch.
     pub fn record_lag(&mut self, now: Instant, status: &Status, own_cycle: Option<Cycle>) {
         let is_far_ahead = |&cycle: &Cycle| cycle > own_cycle.unwrap_or_default() + MAX_LAG_CYCLES;
         let cycle = status.history.lineage.newest_cycle.filter(|_| status.is_saving);
@@ -194,7 +194,12 @@ impl Peers {
 
     /// See `ReplicaStatus::is_lagging`.
     pub fn is_lagging(&self, now: Instant, own_cycle: Option<Cycle>) -> bool {
-        self.lag.is_some_and(|(cycle, time)| own_cycle < Some(cycle) && now < time + LAG_EXPIRY)
+        self.has_lag(own_cycle) && self.lag.is_some_and(|(_, time)| now < time + LAG_EXPIRY)
+    }
+
+    /// Returns whether `own_cycle` is below the cycle that `record_lag` has stored, at any age.
+    pub fn has_lag(&self, own_cycle: Option<Cycle>) -> bool {
+        self.lag.is_some_and(|(cycle, _)| own_cycle < Some(cycle))
     }
 
     /// Returns whether `status` comes from an incarnation that was not the known one.

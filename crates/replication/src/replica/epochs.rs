@@ -101,6 +101,8 @@ impl Replica {
         if let (index @ 1.., None) = self.find_common_sample(&status) {
             self.read_sample(sender.get_node(), index);
         }
+        let own_cycle = self.consensus.applied.picture.as_ref().map(|picture| picture.cycle);
+        self.foreign_peers.record_lag(now, &status, own_cycle);
         if self.foreign_peers.record_status(now, own, status) {
             self.send_status(now, sender.get_node());
         }
@@ -128,7 +130,9 @@ impl Replica {
             return;
         }
         if self.recovery.succession.is_none() {
-            tracing::error!("stopping on an old disk, and waiting for {obstacle}");
+            if self.consensus.applied.picture.is_some() {
+                tracing::error!("stopping on an old disk, and waiting for {obstacle}");
+            }
             let term = self.get_term();
             self.borrow_recovery().renew_incarnation(now, term);
         }

@@ -78,6 +78,9 @@ impl Replica {
             excluded_members: self.consensus.get_exclusions().committed,
             newest_saved_cycle,
             is_lagging: self.peers.is_lagging(self.deadlines.tick, newest_saved_cycle)
+                || self.foreign_peers.is_lagging(self.deadlines.tick, newest_saved_cycle)
+                // A retired epoch never catches up, so its lag does not expire.
+                || (self.consensus.is_retired() && self.foreign_peers.has_lag(newest_saved_cycle))
                 || self.recovery.succession.is_some(),
             idle_leader_cycle: self.find_idle_leader_cycle(self.deadlines.tick),
             slow_links: self.list_slow_links(self.deadlines.tick),

@@ -453,3 +453,19 @@ fn a_recovery_refuses_a_member_of_c7adeaa_and_takes_no_empty_station_for_one() {
     expect_error(recover_tier(&station, &options), "replicas 2 run c7adeaa");
     run_recovery(&mut tier, 0, &[0, 1, 2]).unwrap();
 }
+
+#[test]
+fn stations_that_a_resize_has_left_out_stay_lagging_after_the_successor_stops() {
+    let mut tier = Tier::new(&[0, 1, 2], 1);
+    run_resize(&mut tier, 0, &[0]).unwrap();
+    tier.run_for(seconds(10));
+    assert!(!tier.cluster.get_status(0).is_lagging);
+    tier.cluster.kill_station(0);
+    for duration_s in [15, 60] {
+        tier.run_for(seconds(duration_s));
+        for status in [1, 2].map(|index| tier.cluster.get_status(index)) {
+            assert!(status.epoch.is_retired && status.epoch.foreign_replicas.is_empty());
+            assert!(status.is_lagging, "is_lagging is false after a further {duration_s} s");
+        }
+    }
+}
