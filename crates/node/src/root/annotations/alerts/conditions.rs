@@ -226,15 +226,26 @@ impl ZoneTest<'_> {
     }
 
     /// A high speed can be noise, so it ends an episode only if the displacement confirms it.
+    /// So can a low one, so the alarm also needs a low mean speed since the start of the episode.
     fn find_rendezvous(&self, tracks: [&Track; 2], episode: Option<&Episode>) -> Option<Condition> {
         let Track { position, accuracy_m, .. } = *tracks.into_iter().min_by_key(|it| it.id)?;
-        if tracks.into_iter().all(is_slow) {
-            let course = Course { waypoint: (position, self.cycle), extremes: Default::default() };
-            return Some(Condition::Moved(FixedPoint::default(), course));
-        }
-        let (waypoint, cycle) = episode?.course?.waypoint;
-        let travel_m = AlertRule::MAX_RENDEZVOUS_SPEED_MPS * self.cycle.cycles_since(cycle) as f64;
         let error_m = MIN_MOVE_DISTANCE_M.min(3.0 * f64::from(accuracy_m));
-        (measure_distance_m(waypoint, position) <= travel_m + error_m).then_some(Condition::Unknown)
+        let compute_excess_m = |(point, cycle): (FixedPoint, Cycle)| {
+            measure_distance_m(point, position)
+                - AlertRule::MAX_RENDEZVOUS_SPEED_MPS * self.cycle.cycles_since(cycle) as f64
+        };
+        let course = episode.and_then(|it| it.course);
+        if !tracks.into_iter().all(is_slow) {
+            return (compute_excess_m(course?.waypoint) <= error_m).then_some(Condition::Unknown);
+        }
+        let start_position = course.map_or(position, |it| it.extremes[0]);
+        let unconfirmed = episode.filter(|it| !it.is_confirmed);
+        let excess_m =
+            unconfirmed.map_or(0.0, |it| compute_excess_m((start_position, it.start_cycle)));
+        if excess_m > 0.0 {
+            return (excess_m <= error_m).then_some(Condition::Unknown);
+        }
+        let course = Course { waypoint: (position, self.cycle), extremes: [start_position; 2] };
+        Some(Condition::Moved(FixedPoint::default(), course))
     }
 }

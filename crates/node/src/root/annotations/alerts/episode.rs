@@ -49,7 +49,8 @@ pub struct Episode {
     pub is_confirmed: bool,
     /// Where a single track was in `start_cycle`.
     pub anchor: FixedPoint,
-    /// Of a loitering track. In a rendezvous, the waypoint is where both speeds were last low.
+    /// Of a loitering track. In a rendezvous, the waypoint is where both speeds were last low, and
+    /// the extremes are the position in `start_cycle`.
     pub course: Option<Course>,
 }
 

@@ -318,6 +318,23 @@ fn a_rendezvous_outlasts_a_noisy_speed_and_not_a_departure() {
 }
 
 #[test]
+fn a_rendezvous_needs_a_mean_speed_below_3_kn() {
+    let rule = AlertRule { duration_s: Some(120), ..AlertRule::new(Rendezvous) };
+    let alarms = list_alarms(&mut create_log(rule), 600, |time_s| {
+        // From 100 s, the pairs make 3.6 and 2.7 kn, and state 2.7 kn for 5 s in each 20 s.
+        let stated_mps = if time_s >= 100.0 && time_s % 20.0 < 5.0 { 1.4 } else { 2.0 };
+        let build_pair = |id: u64, north_m: f64, speed_mps: f64| {
+            let east_m = 15.0 * time_s.min(100.0) + speed_mps * (time_s - 100.0).max(0.0);
+            [0, 1].map(|index| {
+                build_vessel(id + index, [east_m, north_m + 20.0 * index as f64], [stated_mps, 0.0])
+            })
+        };
+        [build_pair(1, 0.0, 1.85), build_pair(3, 5000.0, 1.4)].concat()
+    });
+    assert_alarms(alarms, &[(220, &[3, 4])]);
+}
+
+#[test]
 fn a_duration_omits_a_clock_step_and_includes_an_outage() {
     for (is_step, expected_s) in [(true, 85), (false, 0)] {
         let log = &mut create_log(AlertRule { duration_s: Some(100), ..AlertRule::new(Dwell) });
