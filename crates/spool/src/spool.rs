@@ -42,6 +42,8 @@ const WRITE_RETRY_CYCLES: u64 = 60;
 pub const MAX_HANDOVER_S: u64 = 15;
 /// Bounds the cost of one replay when many partitions are recorded at once.
 const MAX_RECENT_COUNT: usize = 8;
+/// Bounds `Spool::reported_ids`.
+const MAX_REPORTED_COUNT: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum SpoolRole {
@@ -74,6 +76,8 @@ pub struct Spool {
     peers: Peers,
     verifier: Verifier,
     uploads: BTreeMap<SegmentId, Upload>,
+    /// The newest segments whose alarms this process knows to be saved.
+    reported_ids: BTreeSet<SegmentId>,
     relay: Relay,
     /// The `cycle_count` from which this root tries again to store the segments of radars.
     write_retry_cycle: u64,
@@ -101,6 +105,7 @@ impl Spool {
             contact: SpoolContact::default(),
             verifier: Verifier::default(),
             uploads: BTreeMap::new(),
+            reported_ids: BTreeSet::new(),
             relay: Relay::default(),
             write_retry_cycle: 0,
             takeover_start_cycle: 0,
@@ -209,13 +214,19 @@ impl Spool {
     }
 
     /// On a root: returns the newest segments that began before `id` and lasted until shortly before
-    /// it, in which another root may have led the same partition.
+    /// it, in which another root may have led the same partition. It omits those whose alarms are not
+    /// known to be saved or pending, since a root of c7adeaa reports none.
     pub fn list_recent_segments(&self, id: SegmentId) -> Vec<SegmentId> {
         let earlier_ids = self.store.get_ids().range(..id).rev().copied();
         earlier_ids
             .take_while(|it| it.first_time + 2 * MAX_SEGMENT_S >= id.first_time)
             .filter(|it| {
                 it.first_time < id.first_time && it.last_time + MAX_HANDOVER_S >= id.first_time
+            })
+            .filter(|it| {
+                self.reported_ids.contains(it)
+                    || self.uploads.contains_key(it)
+                    || self.store.unreported_ids.get_values().contains(it)
             })
             .take(MAX_RECENT_COUNT)
             .collect()
@@ -240,11 +251,20 @@ impl Spool {
     /// The alarms of the segment `id` are saved.
     pub fn finish_report(&mut self, id: SegmentId) {
         self.uploads.entry(id).and_modify(|upload| upload.is_reported = true);
-        if self.store.unreported_ids.remove_value(self.store.files.as_ref(), id) {
+        if self.mark_reported(id) {
             let nodes = self.peers.reconcilers.keys();
             self.outbox.extend(nodes.map(|&node| (Some(node), SpoolMessage::Saved(vec![id]))));
         }
         self.confirm_segments();
+    }
+
+    /// Returns whether `id` had the marker of an unreported segment.
+    fn mark_reported(&mut self, id: SegmentId) -> bool {
+        if self.reported_ids.len() >= MAX_REPORTED_COUNT {
+            self.reported_ids.pop_first();
+        }
+        self.reported_ids.insert(id);
+        self.store.unreported_ids.remove_value(self.store.files.as_ref(), id)
     }
 
     pub fn begin_cycle(&mut self, contact: SpoolContact) {
@@ -398,7 +418,7 @@ impl Spool {
             }
             SpoolMessage::Saved(ids) if is_replica => {
                 for id in ids {
-                    if self.store.unreported_ids.remove_value(self.store.files.as_ref(), id) {
+                    if self.mark_reported(id) {
                         self.takeover_start_cycle = self.cycle_count;
                     }
                 }

@@ -214,6 +214,10 @@ mod tests {
         let ids = list_segments(&*disk, 0..=u64::MAX).unwrap();
         let mut spool = Spool::open(NodeId(1), role, disk).unwrap();
         let [former, bytes] = [0, 2].map(|index| spool.read_segment(ids[index]).unwrap());
+        // The copies have no marker, like the segments of c7adeaa, whose alarms nothing raises.
+        let saved = build_picture(1023, Scope::Global, &[11, 12, 13], 25);
+        assert!(read_earlier_segments(&mut spool, ids[2], &bytes, Some(&saved)).is_empty());
+        ids[..2].iter().for_each(|&id| spool.finish_report(id));
         for (age_cycles, expected) in [(25, vec![former]), (2, Vec::new())] {
             let saved = build_picture(1023, Scope::Global, &[11, 12, 13], age_cycles);
             assert_eq!(read_earlier_segments(&mut spool, ids[2], &bytes, Some(&saved)), expected);
