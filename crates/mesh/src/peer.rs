@@ -93,8 +93,8 @@ impl ReceptionEstimate {
 /// The backbone to a replica counts as broken after its round trip plus this long without an answer.
 const BACKBONE_SILENCE: Micros = 350 * MILLISECOND;
 const MIN_BACKBONE_TIMEOUT: Micros = 550 * MILLISECOND;
-/// The longest lease of the replicas. No leader lasts on a slower link, so that link counts as cut.
-const MAX_BACKBONE_ROUND_TRIP: Micros = 800 * MILLISECOND;
+/// One cycle. A slower link cannot confirm a picture before the next, so it counts as cut.
+const MAX_BACKBONE_ROUND_TRIP: Micros = 1000 * MILLISECOND;
 
 pub struct Peer {
     pub session: Option<Session>,

@@ -71,11 +71,16 @@ fn a_backbone_reduced_to_240_kbit_s_causes_no_picture_gap() {
     assert_eq!(iterate_gap_seeds_at_rate(0.24, 0..30).next(), None, "exactly_once/picture_gap");
 }
 
-/// The first failing seed has gaps. Its follower can also stay behind, which `check_run` reports first.
 #[test]
-#[should_panic]
+#[should_panic(expected = "the backbone is too slow")]
 fn a_backbone_reduced_to_170_kbit_s_causes_no_picture_gap() {
-    assert_eq!(iterate_gap_seeds_at_rate(0.17, 0..30).next(), None, "exactly_once/picture_gap");
+    // A follower can also stay behind, for which `check_run` panics before the gap is seen.
+    let has_failed =
+        match std::panic::catch_unwind(|| iterate_gap_seeds_at_rate(0.17, 0..30).next()) {
+            Ok(seed) => seed.is_some(),
+            Err(panic) => panic.downcast::<String>().unwrap().contains("has not caught up"),
+        };
+    assert!(!has_failed, "the backbone is too slow");
 }
 
 #[test]

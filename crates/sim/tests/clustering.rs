@@ -93,6 +93,19 @@ fn a_line_of_light_radars_founds_zones_beside_the_fallback_head() {
 }
 
 #[test]
+fn a_jammed_only_head_hands_its_zone_over() {
+    let path =
+        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions/all_heads_unreachable_1.toml");
+    for seed in [13, 14, 19, 21] {
+        let scenario = Scenario { seed, duration_s: 45, ..Scenario::load(path).unwrap() };
+        let directory = tempfile::tempdir().unwrap();
+        let report = common::check_run(&scenario, Options::default(), directory.path()).0;
+        let balance = report.promises.balance;
+        assert!(balance.checked > 0 && balance.violations == 0, "seed {seed}: {balance:#?}");
+    }
+}
+
+#[test]
 fn a_head_that_hears_but_is_not_heard_causes_no_duplicates() {
     assert_fault_is_harmless(
         "at_s = 14.6\naction = 'partition'\nselect = 'head'\none_way = true\nduration_s = 6",
