@@ -120,6 +120,7 @@ One file for each design decision: the problem, every option with its numbers, a
 - [The tree and the catching up of 600 crews](afloat-tree-and-catching-up.md)
 - [Pictures afloat after a fault](afloat-faults.md)
 - [The start of a large partition](start-of-partitions.md)
+- [The promises at the limits, on several machines](limits-on-several-machines.md)
 - [Named users and the audit log](users-and-audit.md)
 - [When a root may trust its users](user-lease.md)
 - [Revocations across a restore](restored-credentials.md)

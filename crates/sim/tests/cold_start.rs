@@ -153,7 +153,7 @@ fn has_recovered(report: &Report) -> bool {
         && report.cycles[55..].iter().all(|cycle| cycle.picture_delay_ms.is_some_and(is_timely))
 }
 
-/// In 1 run of 3 the first test of the tentative sources leaves one gap after the formation.
+/// The tests of the tentative sources can leave gaps after the formation.
 #[test]
 fn a_root_that_needs_seconds_for_its_first_pictures_recovers_without_old_tracks() {
     let reports = Vec::from_iter((1..=6).map(run_slow_root));

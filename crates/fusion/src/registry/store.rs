@@ -45,7 +45,7 @@ pub struct WorkLimits {
     pub share: f64,
     /// The tentative sources that it requests in a cycle.
     pub max_test_count: usize,
-    /// Many targets are still to be introduced, or the merge is slow, so it tests only those sources and a few suspects.
+    /// Many targets are still to be introduced, so it tests only those sources and a few suspects.
     pub postpones_tests: bool,
 }
 

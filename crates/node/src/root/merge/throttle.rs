@@ -111,15 +111,10 @@ impl Throttle {
         if has_tested && !self.is_introducing() {
             let count =
                 row_count.max(MIN_TEST_COUNT) as f64 * GOAL_TEST_TIME.div_duration_f64(duration);
-            // A short job consists mostly of other work, so its rows understate the affordable count.
-            let is_short = duration < GOAL_TEST_TIME / 4;
-            let limits = &mut self.limits;
-            let min_count =
-                if is_short { limits.max_test_count.saturating_mul(2) } else { MIN_TEST_COUNT };
-            limits.max_test_count = (count as usize).max(min_count);
-            // Radars also send tentative sources without a request, and no request bounds the suspects.
-            limits.postpones_tests =
-                duration > GOAL_TEST_TIME || (limits.postpones_tests && !is_short);
+            self.limits.max_test_count = match duration < GOAL_TEST_TIME / 4 {
+                true => usize::MAX,
+                false => (count as usize).max(MIN_TEST_COUNT),
+            };
         }
     }
 
@@ -231,21 +226,11 @@ mod tests {
     #[test]
     fn slow_work_after_a_picture_limits_the_next_tests() {
         let mut throttle = Throttle::default();
-        let jobs = [(2400, 8000), (9000, 8000), (300, 8100), (100, 8200), (140, 8200)];
-        let limits = jobs.map(|(duration_ms, row_count)| {
+        let counts = [(2400, 8000), (9000, 8000), (100, 8100)].map(|(duration_ms, row_count)| {
             throttle.record_job(Duration::from_millis(duration_ms), row_count, true);
-            (throttle.get_limits().max_test_count, throttle.get_limits().postpones_tests)
+            throttle.get_limits().max_test_count
         });
-        let expected =
-            [(2000, true), (MIN_TEST_COUNT, true), (200, true), (600, false), (1200, false)];
-        assert_eq!(limits, expected);
-    }
-
-    #[test]
-    fn short_work_after_a_picture_sets_no_limit() {
-        let mut throttle = Throttle::default();
-        throttle.record_job(Duration::from_millis(100), 10, true);
-        assert_eq!(throttle.get_limits().max_test_count, usize::MAX);
+        assert_eq!(counts, [2000, MIN_TEST_COUNT, usize::MAX]);
     }
 
     #[test]
