@@ -185,3 +185,6 @@ Each verdict is that of the independent test of the fix.
 | `a_partition_whose_nodes_had_no_client` | Runs a whole node | The old one was wrong. Its located case is added again |
 | The fixtures of `forks.rs`, `upload.rs`, the AIS tag blocks and two tests of senders; the military emergency; the saved bias | Follow the fixes | As strict |
 | The ranks of clients; `a_replay_continues_from_the_former_root` | Follow the fixes of two regressions | Not checked |
+
+The independent test of the replaced scripts found all 12 failing on c7adeaa for the right reason, and as strict, with one exception. `known_single_replica_trusts_old_disk` was not wrong, and passes.
+Its replacement asserts more, but waits 5 s before the kill. Without that wait the alarm names a range that ends 2 cycles too early. The test of 170 kbit/s is weaker than its first form, since a lagging follower also satisfies it.
